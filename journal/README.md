@@ -97,6 +97,14 @@ Start with the first three.
 | [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |
 | [typed-programs](typed-programs.md) | What does compiling a plan to instructions gain, and what did cheaper values? |
 | [flat-programs](flat-programs.md) | How does a call become one program, with no third interpreter? |
+| [rounds](rounds.md) | What took the place of stretches, and why do eight threads not decide a million a second? |
+| [fused-programs](fused-programs.md) | Where do a call's 20,000 instructions go, and how many can one thread be spared? |
+| [deciding-thread](deciding-thread.md) | What keeps the deciding thread from its processor, and what makes it pause? |
+| [cost-of-a-fare](cost-of-a-fare.md) | What does a fare cost outside the adjudicator and the stores, and what makes its tail? |
+| [misses](misses.md) | What does a row cost that the adjudicator lacks, and how does an empty table get warm at any age? |
+| [merges](merges.md) | When does a store merge its runs, and how often is a row written again? |
+| [background-work](background-work.md) | How fast may merges, copies, replays, scans and comparing go? |
+| [short-hand-off](short-hand-off.md) | Which steps of a hand-off do the links not explain, and how were those taken out? |
 | [reports](reports.md) | How does a report use all of a site's nodes, and statistics, and leave fares alone? |
 | [report-sql](report-sql.md) | How do grouping sets, percentiles, frames and materialized views reuse what is there? |
 | [command-numbers](command-numbers.md) | Which of its transaction's writes does a statement see? |

@@ -64,10 +64,14 @@ type Counters struct {
 	BrieflyPostponed atomic.Int64
 	// TypedCalls counts the calls that their routines committed, and OrdinaryCalls those that became requests.
 	TypedCalls, OrdinaryCalls, CallsSentBack atomic.Uint64
-	// FlatCalls counts those of the TypedCalls that a flat program ran.
-	FlatCalls atomic.Uint64
-	// InStretches counts the commits that were decided on several threads at once, and Spoiled the attempts that those made in vain.
-	InStretches, Spoiled atomic.Uint64
+	// FlatCalls counts those of the TypedCalls that a flat program ran, and FusedCalls those of these in which that was fused.
+	FlatCalls, FusedCalls atomic.Uint64
+	// InRounds counts the commits that were decided on several threads at once, and Spoiled the attempts that those made in vain.
+	InRounds, Spoiled atomic.Uint64
+	// HandedOff counts the times that the history has had commits indexed in the background.
+	HandedOff atomic.Uint64
+	// Summed counts the rounds in which a thread has applied a delta.
+	Summed atomic.Uint64
 	// Ranges has the load of a lone adjudicator's, or is nil.
 	Ranges atomic.Pointer[[]cluster.RangeLoad]
 	// Cold is a gauge of its Valve.
@@ -85,11 +89,9 @@ type Adjudicator struct {
 	env    actor.Env
 	board  *cluster.Board
 	reruns Reruns
-	// runners has each thread's but the first, or nil. They outlast terms.
-	runners []Runner
-	stores  *store.Client
-	early   actor.Early
-	number  cluster.EpochNumber
+	stores *store.Client
+	early  actor.Early
+	number cluster.EpochNumber
 	// term is nil unless this process adjudicates in the epoch.
 	term *term
 	standby
@@ -97,6 +99,7 @@ type Adjudicator struct {
 	// rows is nil unless this process is a lone adjudicator or one of its heirs, or lately was.
 	rows *resident
 	heir
+	work busyMeter
 	// distrust says that the table of rows has been outvoted.
 	distrust    bool
 	quarantines cluster.QuarantineWatch
@@ -149,6 +152,7 @@ type term struct {
 	// foreignIntents has the intents of other coordinators' transactions.
 	foreignIntents map[rank]*intent
 	locking
+	rerunning
 	// lastReading is the highest reading of the clock that any request or rerun has made.
 	lastReading atomic.Int64
 	// writingHolders are those among the lastHolders that wrote something.
@@ -156,29 +160,32 @@ type term struct {
 	contention                  contention
 	calls                       calling
 	valve                       valveMeter
-	work                        busyMeter
 	sampling                    actor.Every
-	threads                     []*thread
-	ranges                      ranges
-	stretch                     stretch
+	// own is the first of the threads, which is the core's.
+	own     *thread
+	threads []*thread
+	ranges  ranges
+	round   round
 	// readingAhead says that fetchFollowing has a read under way.
 	readingAhead bool
 	// doubts counts the times that the rows in memory have been given up.
 	doubts int
 
-	// closed is the closed timestamp of the last log entry.
-	closed clock.Timestamp
+	// logged has checked all that is in the log. Once it is disordered, no entry may leave.
+	logged     commitlog.Order
+	disordered bool
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec
 	appended, activeTill time.Duration
 	announce, sweep      actor.Every
 
 	// These are reused from one transaction to the next.
-	request Request
-	spare   []*txn
-	batch   batch
-	share   intent
-	release release
+	request      Request
+	spare        []*txn
+	batch        []*txn
+	share        intent
+	release      release
+	spareFetches []*callFetch
 }
 
 // New returns an adjudicator, which waits for an epoch that names it.
@@ -187,7 +194,7 @@ func New(env actor.Env, board *cluster.Board, reruns Reruns) *Adjudicator {
 }
 
 func (a *Adjudicator) enter(epoch *cluster.Epoch) {
-	a.number, a.term = epoch.Number, nil
+	a.number, a.term, a.work = epoch.Number, nil, busyMeter{since: a.env.Now()}
 	a.staysCold = !a.board.Shortcuts.Allows(shortcut.HeirTables)
 	a.Counters.Delay.Store(0)
 	a.Counters.Waiting.Store(0)
@@ -201,9 +208,9 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		a.board.Clock.Observe(epoch.Start)
 		t := &term{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
-			last: epoch.Start, closed: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
+			last: epoch.Start, logged: commitlog.Order{Last: epoch.Start}, history: conflict.NewHistory(epoch.Start, a.env.Now()),
 			lastHolders: newLastHolders(epoch.Start), writingHolders: newLastHolders(epoch.Start),
-			inherited: inheritance{cluster.Never, map[requestID]struct{}{}},
+			inherited: inheritance{cluster.Never, requestSet{}},
 			undecided: map[uint64]*txn{}, foreignIntents: map[rank]*intent{}, locking: newLocking(a.env.Now()), rangeCache: rangeCache{byScope: map[scope][]*cachedRange{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
 			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
@@ -214,7 +221,6 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 			}
 		}
 		t.calls = calling{callers: map[*transport.Stream]*templates{}, schema: 1}
-		t.work.since = a.env.Now()
 		t.startThreads()
 		a.term = t
 		t.reservePassedOn()
@@ -247,6 +253,8 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 		a.takeDurable(from.Node, m)
 	case *lookedUp:
 		a.takeSample(m)
+	case *rehearsal:
+		a.takeRehearsal(m)
 	case *Walk:
 		a.walk(m)
 	case *verify.CheckMemory:
@@ -392,19 +400,20 @@ func (t *term) schedule(h *intent) {
 // stamp gives a commit the next timestamp above floor.
 func (t *term) stamp(c *commitlog.Commit, floor clock.Timestamp) {
 	t.countStaged(c)
-	floor = t.leaveRoom(c, max(t.last, floor))
-	t.last = stampCommit(c, max(floor, t.now()), t.log)
+	t.last = t.stampAfter(c, max(t.last, floor), t.now())
 	if c.StagedWrites > 0 {
 		t.lastLink = t.last
 	}
 }
 
-// stampCommit gives a commit a timestamp just above a moment, and returns it. The log's number is in its low bits, so no two logs give the same one.
+// stampAfter gives a commit a timestamp just above another and the present moment, and returns it. It changes nothing else.
+// The log's number is in its low bits, so no two logs give the same one.
 //
 // All the commit's keys are checked and held up to that moment, so its reads are also a snapshot then. That is its start, unless
 // it has brought one, and is above every version that it read or overwrote [R1].
-func stampCommit(c *commitlog.Commit, before clock.Timestamp, log cluster.LogID) clock.Timestamp {
-	c.Start, c.Timestamp = cmp.Or(c.Start, before), (before|(1<<logBits-1))+1+clock.Timestamp(log)
+func (t *term) stampAfter(c *commitlog.Commit, after, now clock.Timestamp) clock.Timestamp {
+	before := max(t.leaveRoom(c, after), now)
+	c.Start, c.Timestamp = cmp.Or(c.Start, before), (before|(1<<logBits-1))+1+clock.Timestamp(t.log)
 	return c.Timestamp
 }
 
@@ -431,7 +440,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.reviewValve(now)
 		t.wide.Review(leastWideWindow, t.number, a.board.View.Load(), now)
 		t.rangeCache.dropIdle(now)
-		t.history.Age(now, a.board.Store.Load().Frontier)
+		t.ageHistory(now)
 		t.sendSample(a.board.View.Load().Epoch, now)
 		t.countRows()
 		t.postWarmth(cluster.TableWarm)
@@ -478,16 +487,22 @@ func (t *term) appendEntry(now time.Duration) {
 	t.closeEntry(t.last, now)
 }
 
+func (t *term) stopLogging(breach error) {
+	t.disordered = true
+	t.env.Crash(fmt.Errorf("the adjudicator has made an entry that is out of order: %w", breach))
+}
+
 // closeEntry appends the entry, closed at a timestamp that no later commit may reach.
 func (t *term) closeEntry(closed clock.Timestamp, now time.Duration) {
 	entry := commitlog.Entry(t.entry.Buffer())
 	t.appended = now
 	entry.Close(closed)
-	if err := entry.CheckOrder(t.closed); err != nil {
-		t.env.Crash(fmt.Errorf("the adjudicator has made an entry that is out of order: %w", err))
+	if err := t.logged.Close(closed); err != nil {
+		t.stopLogging(err)
+	}
+	if t.disordered {
 		return
 	}
-	t.closed = closed
 	t.env.Post(actor.CommitLog, &commitlog.Append{Name: commitlog.Name{Epoch: t.number, Log: t.log}, Entry: entry})
 	size := len(entry.Commits())
 	t.entry = wire.Encoder(commitlog.NewEntry(min(size+size/4, entryBytes)))

@@ -50,6 +50,12 @@ type Allowance struct {
 // Full reports whether no rerun is allowed more work.
 func (a Allowance) Full() bool { return a.Work >= MaxWork }
 
+// job is a call, or else a request.
+type job struct {
+	call *call
+	txn  *txn
+}
+
 // budget is the account of costly runs.
 type budget struct {
 	spent time.Duration
@@ -65,8 +71,6 @@ type rerunState struct {
 	class     uint16
 	stops     int
 	postponed postponement
-	// work is that of its last rerun.
-	work time.Duration
 }
 
 // A costMeter follows the runs of one class on one thread.
@@ -79,17 +83,17 @@ type costMeter struct {
 func (m *costMeter) slow() bool { return m.meanTime > slowRun }
 
 // meter returns that of a class of requests.
-func (th *thread) meter(class uint16) *costMeter {
-	m := th.meters[class]
+func (t *term) meter(class uint16) *costMeter {
+	m := t.meters[class]
 	if m == nil {
 		m = new(costMeter)
-		th.meters[class] = m
+		t.meters[class] = m
 	}
 	return m
 }
 
-// withinBudget reports whether any of the turn's is left. In a stretch each thread has as much again, since they work side by side,
-// and a turn has many stretches only if each is far longer than that.
+// withinBudget reports whether any of the turn's is left. In a round each thread has as much again, since they work side by side,
+// and a turn has many rounds only if each is far longer than that.
 func (th *thread) withinBudget() bool { return max(th.t.budget.spent, th.spent) < turnWork }
 
 // noteRun meters a job's run, which began at some time, and charges it if it was costly.
@@ -104,7 +108,7 @@ func (th *thread) noteRun(j job, m *costMeter, began time.Duration, result *Resu
 // charge takes the cost of a job's run or check from the budget, and from the share of its flow.
 func (th *thread) charge(j job, cost time.Duration) {
 	j.postponement().flow.charge(cost)
-	if th.inStretch {
+	if th.inRound {
 		th.spent += cost
 	} else {
 		th.t.budget.spent += cost
@@ -127,8 +131,8 @@ func (th *thread) allowedWork(j job, m *costMeter) time.Duration {
 	return cheapWork
 }
 
-func (x *txn) allowance(m *costMeter) Allowance {
-	a := Allowance{Work: x.thread.allowedWork(job{txn: x}, m), Time: maxTime}
+func (t *term) allowance(x *txn, m *costMeter) Allowance {
+	a := Allowance{Work: t.own.allowedWork(job{txn: x}, m), Time: maxTime}
 	if x.altersSchema() {
 		// It encodes the whole catalog. Pacing has charged for that, and it must not be stopped for it.
 		for i := range x.items {

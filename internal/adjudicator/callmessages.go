@@ -36,18 +36,30 @@ type Call struct {
 	Arguments []byte
 }
 
-// fields codes all but the Template, for which its number stands.
-func (m *Call) fields(c *wire.Codec, template *int) {
+// encode writes all but the Template, for which its number stands.
+func (m *Call) encode(c *wire.Codec, template int) {
+	milliseconds := (m.Timeout + time.Millisecond - 1) / time.Millisecond
 	wire.Int(c, &m.ID)
 	wire.Int(c, &m.Ticket)
-	milliseconds := (m.Timeout + time.Millisecond - 1) / time.Millisecond
-	if wire.Int(c, &milliseconds); c.Decoding() {
-		m.Timeout = milliseconds * time.Millisecond
-	}
+	wire.Int(c, &milliseconds)
 	wire.Fixed(c, &m.Sent)
 	wire.Bool(c, &m.Carried)
-	wire.Int(c, template)
+	wire.Int(c, &template)
 	wire.Bytes(c, &m.Arguments)
+}
+
+// decodeAt reads that at a place in data, and returns the next place, or wire.Bad.
+func (m *Call) decodeAt(data []byte, at int, template *int) int {
+	var milliseconds, sent, flags, number uint64
+	m.ID, at = wire.IntAt(data, at)
+	m.Ticket, at = wire.IntAt(data, at)
+	milliseconds, at = wire.IntAt(data, at)
+	sent, at = wire.FixedAt(data, at)
+	flags, at = wire.IntAt(data, at)
+	number, at = wire.IntAt(data, at)
+	m.Arguments, at = wire.BytesAt(data, at)
+	m.Timeout, m.Sent, m.Carried, *template = time.Duration(milliseconds)*time.Millisecond, clock.Timestamp(sent), flags&1 != 0, int(number)
+	return at
 }
 
 // CallEncoder writes the calls of one stream, or of one Ahead, each template before its first use. The zero value is ready.
@@ -70,7 +82,7 @@ func (e *CallEncoder) Append(out *wire.Codec, m *Call) {
 		wire.Bytes(out, &m.Template.Bytes)
 	}
 	wire.Int(out, new(callRecord))
-	m.fields(out, &number)
+	m.encode(out, number)
 }
 
 // spread is odd, so its multiples take all values below a power of two, and those of successive numbers lie far apart.
@@ -79,8 +91,8 @@ const spread = 79
 // Routine runs the calls of one template. Each of an adjudicator's threads opens one when it first meets the template, which must be quick,
 // and calls it from one goroutine at a time. No watchdog stops a routine, so it must bound its own work.
 type Routine interface {
-	// Keys calls want with each key that follows from the arguments alone. It need not know any. A key lasts only for that call.
-	Keys(arguments []byte, want func(keys.Key))
+	// Keys lists those that follow from the arguments alone. It need not know any.
+	Keys(arguments []byte, l *keys.List)
 	// Run is a Runner that is allowed so much work. It gives the call up with any Ending but Finished and Unprepared, or with nil if it has done no work.
 	//
 	// All that source gives is the newest, the schema too, so nothing need be given to Rely. While schema stays the same, no key of

@@ -32,8 +32,6 @@ const (
 	callFetchTimeout = 700 * time.Millisecond
 	// A routine whose runs keep asking for scans is tried ever more seldom, but for one call in longestRest at least.
 	longestRest = 255
-	// maxListed bounds the keys of one call that are looked at before it runs.
-	maxListed = 64
 )
 
 // call is one that has yet to be decided.
@@ -43,15 +41,18 @@ type call struct {
 	routine *routine
 	// fetches counts the times that it has been set aside.
 	fetches int
-	// work is that of its last run, and flat says that a flat program has made that.
-	work time.Duration
-	flat bool
+	// work is that of its last run, and flat and fused are as in the Result of that.
+	work        time.Duration
+	flat, fused bool
 	// missedIn has where it missed keys the last time, for the first few tables.
 	missedIn  []recent.Partition
 	postponed postponement
-	// listed are the keys that follow from its arguments, and hashes theirs. They last as long as its batch.
+	// lacks has a bit for each listed key that it is to wait for, once it has missed.
+	lacks uint64
+	// listed are the keys that follow from its arguments, as in a keys.List. They last as long as its batch.
 	listed []keys.Key
 	hashes []uint64
+	leads  []keys.Lead
 }
 
 func (c *call) client() reservation.Client {
@@ -62,6 +63,9 @@ func (c *call) client() reservation.Client {
 type calling struct {
 	routines routines
 	callers  map[*transport.Stream]*templates
+	// These spare all of a packet's calls but the first that map.
+	lastCaller    *transport.Stream
+	lastTemplates *templates
 	// due are the calls to be run next, and aside counts those that wait for a store or for their routine.
 	due   []call
 	aside int
@@ -69,70 +73,48 @@ type calling struct {
 	weight int
 	// reading is the clock's during a batch, and otherwise 0.
 	reading clock.Timestamp
-	// typed and flat have yet to be added to the Counters.
-	typed, flat uint64
+	// typed, flat and fused have yet to be added to the Counters.
+	typed, flat, fused uint64
 	// schema is as in a Routine's Run.
 	schema uint64
 	// gathering is the fetch that the calls which miss will wait for, or nil.
 	gathering *callFetch
-}
-
-// callFetch is one read of keys and some scans, and the calls that wait for them all.
-type callFetch struct {
-	store.Read
-	scans  []store.Scan
-	calls  []call
-	wanted map[uint64]struct{}
-	keys   recent.Arena
-}
-
-// keyList has the keys that follow from the arguments of a batch's calls.
-type keyList struct {
-	keys   []keys.Key
-	hashes []uint64
-	arena  recent.Arena
-	// room is how many more the present call may list, and want is add as a function.
-	room int
-	want func(keys.Key)
-}
-
-func (l *keyList) add(key keys.Key) {
-	if l.room--; l.room >= 0 {
-		l.keys, l.hashes = append(l.keys, l.arena.Copy(key)), append(l.hashes, key.Hash())
-	}
-}
-
-func (l *keyList) reset() {
-	if l.want == nil {
-		l.want = l.add
-	}
-	l.keys, l.hashes = l.keys[:0], l.hashes[:0]
-	l.arena.Reuse()
+	// rehearseAt is when the next call of any routine may be sent to the keepers.
+	rehearseAt time.Duration
 }
 
 // receiveCall reads a call that has come from a gateway, among some templates.
 func (t *term) receiveCall(gateway *transport.Stream, known *templates, in *wire.Codec, ahead bool) {
-	c, number := call{gateway: gateway}, 0
-	c.fields(in, &number)
-	if in.Require(uint(number) < uint(len(known.routines)) && len(c.Arguments) <= MaxArgumentBytes); in.Err() != nil {
+	s, number := &t.calls, 0
+	s.due = append(s.due, call{}) // It is decoded in its place, since it is large.
+	c := &s.due[len(s.due)-1]
+	in.Scan(func(data []byte, at int) int { return c.decodeAt(data, at, &number) })
+	in.Require(uint(number) < uint(len(known.routines)) && len(c.Arguments) <= MaxArgumentBytes)
+	if c.gateway = gateway; in.Err() != nil || !t.takes(c, known.routines[number], ahead) {
+		*c, s.due = call{}, s.due[:len(s.due)-1]
 		return
 	}
-	if (c.Carried || ahead) && !t.carries(gateway, c.ID, c.Sent) {
-		return
-	}
-	if c.routine = known.routines[number]; c.routine == nil || t.rows == nil {
-		t.sendBack(&c)
-		return
-	}
-	if t.calls.add(&c); t.isFull(len(t.calls.due), t.calls.weight) {
+	if s.weight += c.routine.weight; t.isFull(len(s.due), s.weight) {
 		t.runCalls()
 		t.appendIfDue(t.env.Now()) // A turn may last for longer than an entry should wait.
 	}
 }
 
+// takes gives a new call its routine, which may be nil, and reports whether it is to be run.
+func (t *term) takes(c *call, r *routine, ahead bool) bool {
+	if (c.Carried || ahead) && !t.carries(c.gateway, c.ID, c.Sent) {
+		return false
+	}
+	if c.routine = r; r == nil || t.rows == nil {
+		t.sendBack(c)
+		return false
+	}
+	return true
+}
+
 func (s *calling) add(c *call) { s.due, s.weight = append(s.due, *c), s.weight+c.routine.weight }
 
-// runCalls runs those that are due, a batch at a time. It returns what stretches have spent, which is not in the turn's budget.
+// runCalls runs those that are due, a batch at a time. It returns what rounds have spent, which is not in the turn's budget.
 func (t *term) runCalls() (spent time.Duration) {
 	if len(t.calls.due) == 0 {
 		return 0
@@ -143,7 +125,7 @@ func (t *term) runCalls() (spent time.Duration) {
 			weight += rest[count].routine.weight
 		}
 		if threads := t.threadsFor(count, weight); threads > 1 {
-			spent += t.shareCalls(rest[:count], threads)
+			spent += t.runRound(rest[:count], weight, threads)
 		} else {
 			for batch := range slices.Chunk(rest[:count], maxBatch) {
 				t.runBatch(batch)
@@ -158,35 +140,16 @@ func (t *term) runCalls() (spent time.Duration) {
 	return spent
 }
 
-// shareCalls runs a batch as a stretch.
-func (t *term) shareCalls(batch []call, threads int) (spent time.Duration) {
-	var unfit []*call
-	for i := range batch {
-		if c := &batch[i]; c.isFit() {
-			t.stretch.add(job{call: c}, c.routine.weight, 0)
-		} else {
-			unfit = append(unfit, c)
-		}
-	}
-	spent = t.runStretch(threads)
-	for _, c := range unfit {
-		c.listed = nil
-		t.runCall(c)
-	}
-	t.countCalls()
-	return spent
-}
-
 // runBatch runs one on the core's own thread. It first takes the cache misses of all the keys that follow from the arguments.
 func (t *term) runBatch(batch []call) {
-	th := t.threads[0]
-	th.listed.reset()
+	th := t.own
+	th.listed.Reset()
 	for i := range batch {
-		t.ranges.note(th.list(&batch[i]), batch[i].routine.weight)
+		if c := &batch[i]; !c.skipListing() {
+			t.ranges.note(th.list(c), c.routine.weight)
+		}
 	}
-	t.rows.Warm(th.listed.hashes)
-	t.warmFilters(th.listed.keys)
-	th.warmIndexedRows()
+	th.warm(&th.listed)
 	th.cold, t.calls.reading = false, t.board.Clock.Now()
 	for i := range batch {
 		if t.runCall(&batch[i]); !batch[i].routine.light {
@@ -194,7 +157,6 @@ func (t *term) runBatch(batch []call) {
 		}
 	}
 	t.calls.reading = 0
-	t.history.Settle()
 	t.countCalls()
 }
 
@@ -207,41 +169,11 @@ func (t *term) now() clock.Timestamp {
 }
 
 func (t *term) countCalls() {
+	t.Counters.Commits.Add(t.calls.typed)
 	t.Counters.TypedCalls.Add(t.calls.typed)
 	t.Counters.FlatCalls.Add(t.calls.flat)
-	t.calls.typed, t.calls.flat = 0, 0
-}
-
-func (t *term) warmFilters(listed []keys.Key) {
-	for _, key := range listed {
-		t.rows.WarmFilter(key)
-	}
-}
-
-// warmIndexedRows is a second wave, for the rows to which the listed entries of unique indexes lead.
-func (th *thread) warmIndexedRows() {
-	th.hashes = th.hashes[:0]
-	for i, key := range th.listed.keys {
-		if key.Table().Place() == 0 {
-			continue
-		}
-		if row := th.t.rows.Glance(key, th.listed.hashes[i]); row != nil {
-			th.hashes = append(th.hashes, keys.Key(row).Hash())
-		}
-	}
-	th.t.rows.Warm(th.hashes)
-}
-
-// list finds the keys that follow from a call's arguments, and returns the bucket in which the call is taken to begin.
-func (th *thread) list(c *call) keys.Bucket {
-	l, first := &th.listed, len(th.listed.keys)
-	if l.room = maxListed; !c.routine.preparing {
-		th.instance(c.routine).keys(c.Arguments, l.want)
-	}
-	if c.listed, c.hashes = l.keys[first:], l.hashes[first:]; len(c.listed) == 0 {
-		return keys.Bucket(c.ID * spread)
-	}
-	return c.listed[0].Bucket()
+	t.Counters.FusedCalls.Add(t.calls.fused)
+	t.calls.typed, t.calls.flat, t.calls.fused = 0, 0, 0
 }
 
 // isFit reports whether the call's routine is to be tried.
@@ -251,10 +183,10 @@ func (c *call) isFit() bool {
 
 // runCall takes a call as far as it can go, on the core's own thread.
 func (t *term) runCall(c *call) {
-	switch r, th := c.routine, t.threads[0]; {
+	switch r, th := c.routine, t.own; {
 	case c.isFit():
 		s := th.callSource.begin(th, c)
-		if result, outcome := th.tryCall(c, s); outcome == callFinished && !t.mustYield(job{call: c}, result.Writes, result.Locked) {
+		if result, outcome := th.tryCall(c, s); outcome == callFinished && !t.mustYield(c.client(), result.Writes, result.Locked) {
 			t.commitCall(c, result, s.floor)
 		} else {
 			t.divert(c, s, outcome)
@@ -277,6 +209,8 @@ type callOutcome uint8
 const (
 	callFinished callOutcome = iota
 	callMissed
+	// callLacks is callMissed for one that has not been run.
+	callLacks
 	callUnprepared
 	callPostponed
 	callGivenUp
@@ -284,7 +218,7 @@ const (
 
 // tryCall runs a call's routine on a source, which is the thread's callSource or lies over that. It changes nothing but the thread.
 func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
-	t, s, r := th.t, th.callSource, th.instance(c.routine)
+	s, r := th.callSource, th.instance(c.routine)
 	allowed := th.allowedWork(job{call: c}, &r.meter)
 	if r.broken {
 		return nil, callGivenUp
@@ -292,14 +226,15 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	if allowed == 0 || r.costly && allowed < MaxWork {
 		return nil, callPostponed
 	}
-	if th.cold && c.fetches == 0 && t.lacksListed(c) {
-		return nil, callMissed
+	if th.lacksListed(c) {
+		return nil, callLacks
 	}
 	result := th.runMetered(c, r, source, allowed)
 	switch {
 	case s.needsMore:
 	case s.Missed():
 		th.cold = true
+		th.noteLacking(c)
 		return nil, callMissed
 	case result == nil:
 	case result.Ending == OutOfWork && allowed < MaxWork:
@@ -325,7 +260,7 @@ func (th *thread) runMetered(c *call, r *instance, source Source, allowed time.D
 	if result == nil {
 		return nil
 	}
-	c.work, c.flat, r.costly = result.Work, result.Flat, result.Work >= cheapWork
+	c.work, c.flat, c.fused, r.costly = result.Work, result.Flat, result.Fused, result.Work >= cheapWork
 	quick := result.Flat && !r.costly
 	if !timed && quick {
 		r.untimed--
@@ -347,7 +282,7 @@ func (t *term) divert(c *call, s *callSource, outcome callOutcome) {
 	case s.needsMore, len(s.missingScans) > 0 && c.fetches == maxCallFetches:
 		r.rests, r.nextRest = r.nextRest, min(2*r.nextRest+1, longestRest)
 		t.takeOrdinaryWay(c)
-	case outcome == callMissed:
+	case outcome == callMissed, outcome == callLacks:
 		t.awaitRows(c, s.missing, s.missingScans)
 	case outcome == callPostponed:
 		t.postponeCall(c, s.th.instance(r).meter.client)
@@ -359,10 +294,9 @@ func (t *term) divert(c *call, s *callSource, outcome callOutcome) {
 	}
 }
 
-// mustYield reports whether a job's writes or locks meet another's lock or reservation, or the keys that a request retains.
+// mustYield reports whether a call's writes or locks meet another's lock or reservation, or the keys that a request retains.
 // What it only reads spoils none of those.
-func (t *term) mustYield(j job, writes []keys.Write, locked []lock.Lock) bool {
-	client := j.client()
+func (t *term) mustYield(client reservation.Client, writes []keys.Write, locked []lock.Lock) bool {
 	if _, found := t.queue.Obstacle(client, writes, locked); found {
 		return true
 	}
@@ -387,7 +321,7 @@ func (t *term) commitCall(c *call, result *Result, floor clock.Timestamp) {
 	t.noteCommit(c, &commit)
 }
 
-// sampleCall comes before the history has a call's writes.
+// sampleCall comes before the table of rows has a call's writes.
 func (t *term) sampleCall(c *call, writes []keys.Write) {
 	if t.Hot.picks(len(writes)) {
 		t.Hot.note(t.rewritten(writes, c.Sent))
@@ -397,7 +331,7 @@ func (t *term) sampleCall(c *call, writes []keys.Write) {
 // takeOrdinaryWay makes a call a request that has read nothing so far, and is to be run again.
 func (t *term) takeOrdinaryWay(c *call) {
 	t.Counters.OrdinaryCalls.Add(1)
-	program := t.calls.routines.program(t.threads[0].instance(c.routine), c.Arguments)
+	program := t.calls.routines.program(t.own.instance(c.routine), c.Arguments)
 	if program == nil {
 		t.sendBack(c)
 		return
@@ -428,93 +362,6 @@ func (t *term) resumeCalls(calls []call) {
 	t.calls.aside -= len(calls)
 	for i := range calls {
 		t.calls.add(&calls[i])
-	}
-}
-
-// awaitRows sets a call aside until the rows that it has missed are fetched, and those that it has listed and not come to.
-func (t *term) awaitRows(c *call, missing []keys.Key, scans []store.Scan) {
-	for _, key := range missing {
-		if !t.rows.Keeps(key) {
-			t.takeOrdinaryWay(c) // A request keeps its rows itself.
-			return
-		}
-	}
-	if t.calls.gathering == nil {
-		t.calls.gathering = &callFetch{wanted: map[uint64]struct{}{}}
-	}
-	f := t.calls.gathering
-	if t.probeMoving(c, f, missing); !t.setAside(c, &f.calls) {
-		return
-	}
-	for _, key := range missing {
-		f.want(key)
-	}
-	for _, q := range scans {
-		f.wantScan(q)
-	}
-	for i, key := range c.listed {
-		if t.rows.Wants(key, c.hashes[i]) {
-			f.want(key)
-		}
-	}
-}
-
-// lacksListed reports whether the table of rows lacks one of a call's listed keys, and would keep it.
-func (t *term) lacksListed(c *call) bool {
-	for i, key := range c.listed {
-		if t.rows.Wants(key, c.hashes[i]) {
-			return true
-		}
-	}
-	return false
-}
-
-func (f *callFetch) want(key keys.Key) {
-	hash := key.Hash()
-	if _, wanted := f.wanted[hash]; !wanted {
-		f.wanted[hash], f.Rows = struct{}{}, append(f.Rows, recent.Row{Key: f.keys.Copy(key)})
-	}
-}
-
-// fetchForCalls reads from the stores all that the turn's calls have missed.
-func (t *term) fetchForCalls(now time.Duration) {
-	f := t.calls.gathering
-	if f == nil {
-		return
-	}
-	t.calls.gathering = nil
-	pending, failed, doubts := 1+len(f.scans), false, t.doubts
-	var scanned []*store.Read
-	start := func(read *store.Read) {
-		read.At, read.Deadline = t.fetchAt(), now+callFetchTimeout
-		t.readStores(read, func() {
-			switch {
-			case read.Err != nil:
-				failed = true
-			case read.Scan != nil:
-				scanned = append(scanned, read)
-			default:
-				t.keepFetched(read.Rows, read.At)
-			}
-			if pending--; pending > 0 {
-				return
-			}
-			if t.doubts == doubts { // Some of them have waited for the others.
-				t.keepScans(scanned)
-			}
-			for i, waited := 0, t.env.Now()-now; i < len(f.calls); i++ {
-				if f.calls[i].Timeout -= waited; failed {
-					f.calls[i].Timeout = -1
-				}
-			}
-			t.resumeCalls(f.calls)
-		})
-	}
-	t.Counters.Fetches.Add(1)
-	t.valve.missed += len(f.calls)
-	start(&f.Read)
-	for i := range f.scans {
-		start(&store.Read{Scan: &f.scans[i]})
 	}
 }
 

@@ -131,7 +131,8 @@ func (t *term) keepScanned(read *store.Read, fetched spanItem) {
 		return
 	}
 	if len(fetched.rows) == 0 && max(len(fetched.Span.Start), len(fetched.Span.End)) == span.Fixed {
-		t.payForPass(purpose{rowtable.FilterID{Table: span.Table, Prefix: span.Fixed}, true}, 1)
+		prefix := append(keys.Key{byte(span.Bucket), 0, 0, 0, 0}.In(span.Table), span.Start[:span.Fixed]...)
+		t.payForFilter(rowtable.FilterID{Table: span.Table, Prefix: span.Fixed}, prefix, 1)
 	}
 	span.Span = fetched.Span
 	if _, ok := t.catchUp(&fetched); ok && span.Listable() {

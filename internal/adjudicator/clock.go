@@ -69,9 +69,9 @@ func (t *term) awaitsClock(x *txn) bool {
 func (s *source) Clock(began int64) int64 {
 	first := s.x.rerunStart == 0
 	if first {
-		s.x.rerunStart = max(s.x.floor, s.x.thread.last())
+		s.x.rerunStart = max(s.x.floor, s.t.last)
 	}
-	timeOfDay, early := s.x.thread.readClock(&s.x.floor, first, began)
+	timeOfDay, early := s.t.own.readClock(&s.x.floor, first, began)
 	if early != 0 {
 		s.x.earlyReading, s.lost = early, true
 	}

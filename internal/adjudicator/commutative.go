@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"tidewater/internal/adjudicator/order"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/poison"
 	"tidewater/internal/base/recent"
@@ -11,9 +12,11 @@ import (
 // answer, and differ only in what it writes to those rows. Such writes commute. So if nothing else has changed,
 // the next attempt is made by applying their deltas to the newest values, which runs no SQL.
 
-// ApplyDelta appends what an attempt would write to a row that holds is, given that it wrote wrote when the
-// row held was. delta is the attempt's own. It reports false if only a rerun can tell.
-type ApplyDelta func(dst, delta, was, wrote, is []byte) (value []byte, changed keys.ColumnMask, ok bool)
+// A request brings its deltas along, and a call's are in its Result, for when another worker has written the row meanwhile.
+type (
+	ApplyDelta = order.ApplyDelta
+	Delta      = order.Delta
+)
 
 // commutativeWrite says that one of a transaction's first writes can be made again by itself.
 type commutativeWrite struct {
@@ -54,27 +57,26 @@ func (x *txn) growth() (bytes int) {
 	return bytes
 }
 
-// withDeltas returns the writes of a transaction that commutes, brought up to date. They last until its thread's next.
+// withDeltas returns the writes of a transaction that commutes, brought up to date. They last until the next.
 // If it cannot make them, the attempt is aborted.
 func (t *term) withDeltas(x *txn) []keys.Write {
 	if x.growth() > maxGrowth || !t.board.Shortcuts.Allows(shortcut.Deltas) {
 		x.attempt = aborted
 		return nil
 	}
-	th := x.thread
-	th.deltaValues, th.deltaWrites = poison.Reuse(th.deltaValues), append(th.deltaWrites[:0], x.writes...)
-	writes := th.deltaWrites
+	t.deltaValues, t.deltaWrites = poison.Reuse(t.deltaValues), append(t.deltaWrites[:0], x.writes...)
+	writes := t.deltaWrites
 	if len(writes) > smallTxn {
-		th.deltaWrites = nil
+		t.deltaWrites = nil
 	}
 	for _, a := range x.deltas {
 		if item, write := &x.items[a.item], &writes[a.write]; item.version > item.asOf {
-			values, changed, ok := t.reruns.ApplyDelta(th.deltaValues, a.delta, a.was, write.Value, item.value)
+			values, changed, ok := t.reruns.ApplyDelta(t.deltaValues, a.delta, a.was, write.Value, item.value)
 			if !ok {
 				x.attempt = aborted
 				return nil
 			}
-			write.Value, write.Changed, th.deltaValues = values[len(th.deltaValues):], changed, values
+			write.Value, write.Changed, t.deltaValues = values[len(t.deltaValues):], changed, values
 		}
 	}
 	return writes

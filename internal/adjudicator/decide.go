@@ -8,10 +8,13 @@ import (
 	"tidewater/internal/adjudicator/conflict"
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/adjudicator/reservation"
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/poison"
+	"tidewater/internal/base/prefetch"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/staged"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
@@ -28,8 +31,6 @@ const (
 // txn is a transaction that this adjudicator decides.
 type txn struct {
 	intent
-	// thread is the one that works on it. Outside a stretch that is the core's own.
-	thread *thread
 	// These are as in its Request.
 	gateway  *transport.Stream
 	client   reservation.Client
@@ -120,8 +121,8 @@ func (t *term) admit(gateway *transport.Stream, r *Request) {
 	t.nextID++
 	count := len(r.Accesses)
 	*x = txn{
-		intent: intent{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
-		thread: t.threads[0], gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
+		intent:  intent{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
+		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, timeout: r.Timeout, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), earlyReading: t.earlyReading(r), floor: t.floorOf(r),
 		writes: slices.Grow(x.writes[:0], len(r.Accesses)), deltas: x.deltas[:0], cost: rerunState{class: r.Class}, announced: r.Announced, wasCall: r.wasCall,
@@ -157,7 +158,7 @@ func (t *term) admit(gateway *transport.Stream, r *Request) {
 	case x.earlyReading == 0 && t.joinBatch(x):
 		return
 	default:
-		t.ranges.note(x.bucket(), x.weight())
+		t.noteRequest(x)
 		t.advance(x)
 	}
 	t.keep(x)
@@ -183,7 +184,7 @@ func (t *term) keep(x *txn) {
 	if x.state != ended {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
 		x.deadline = t.env.Now() + x.timeout
-	} else if !x.scheduled && x.delayed == nil && cap(x.items) <= smallTxn && len(t.spare) < stretchWeight/leastWeight {
+	} else if !x.scheduled && x.delayed == nil && cap(x.items) <= smallTxn && len(t.spare) < maxBatch {
 		if poison.On() {
 			x.spoil()
 		}
@@ -308,7 +309,7 @@ func (t *term) check(x *txn) bool {
 		}
 	}
 	for i := range x.tried {
-		if x.thread.taken(x.client, &x.tried[i]) {
+		if t.queue.Taken(x.client, &x.tried[i]) {
 			x.attempt = aborted
 		}
 	}
@@ -321,12 +322,12 @@ func (t *term) check(x *txn) bool {
 // checkSpans is check for the spans. It charges for their filters as for a rerun.
 func (t *term) checkSpans(x *txn) bool {
 	x.filters = filterMeter{allowed: cheapWork}
-	if x.thread.hasRoom(job{txn: x}) {
+	if t.own.hasRoom(job{txn: x}) {
 		x.filters.allowed = maxFilterWork
 	}
 	defer func() {
 		if x.filters.spent > cheapWork {
-			x.thread.charge(job{txn: x}, x.filters.spent)
+			t.own.charge(job{txn: x}, x.filters.spent)
 		}
 		x.filters.allowed = 0
 	}()
@@ -371,27 +372,16 @@ func (x *txn) noteSpan(verdict conflict.Verdict) {
 // stopReruns leaves any further attempt to the transaction's gateway.
 func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 
-// commit returns that of the transaction's present attempt, which has yet to be stamped.
-func (x *txn) commit(writes []keys.Write, answer []byte) commitlog.Commit {
+// commit stamps the transaction, and puts it in the log.
+func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
 	c := commitlog.Commit{Origin: x.client.Gateway, Request: x.request, Commuted: x.attempt == commutes, Answer: answer, Writes: writes}
 	if x.attempt == intact {
 		c.Start = x.start
 	} else {
 		c.Start, c.Reruns = x.rerunStart, 1
 	}
-	return c
-}
-
-// commit stamps the transaction, and puts it in the log.
-func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
-	c := x.commit(writes, answer)
 	t.record(&c, locked, x.floor)
 	t.noteHolder(x, c.Timestamp, c.Wrote)
-	t.committed(x, &c)
-}
-
-// committed ends a transaction whose commit has been recorded.
-func (t *term) committed(x *txn, c *commitlog.Commit) {
 	if c.Commuted {
 		t.Counters.Commuted.Add(1)
 	}
@@ -403,25 +393,30 @@ func (t *term) committed(x *txn, c *commitlog.Commit) {
 }
 
 // record stamps a commit above floor, and puts it in the log and in all that must see every write. It had some rows locked without asking.
-// A stretch does the last three steps side by side, so they must share nothing that any of them changes.
+// A round does the last three steps side by side, so they must share nothing that any of them changes.
 func (t *term) record(c *commitlog.Commit, locked []lock.Lock, floor clock.Timestamp) {
 	t.recordHashed(c, nil, locked, floor)
+	t.Counters.Commits.Add(1)
 }
 
-// recordHashed is record, given the hashes of the written keys or nil.
+// recordHashed is record, given the hashes of the written keys or nil. It leaves the commit uncounted.
 func (t *term) recordHashed(c *commitlog.Commit, hashes []uint64, locked []lock.Lock, floor clock.Timestamp) {
 	if len(hashes) > 0 && t.rows != nil {
 		t.rows.Expect(c.Writes, hashes)
 	}
 	t.label(c)
 	t.stamp(c, floor)
-	t.logCommit(c, locked)
+	encoded := t.logCommit(c, locked)
 	role := staged.RoleOf(c.Writes)
 	if role == staged.Stages {
 		t.recordPieces(c)
 		return
 	}
-	t.remember(c, hashes)
+	if role == staged.Ordinary && t.board.Shortcuts.Takes(shortcut.Trailing, t.history.GainsByTrailing()) && t.history.Trail(c, encoded) {
+		t.noteWrites(c.Writes)
+	} else {
+		t.remember(c, hashes)
+	}
 	if t.applyToRows(c, hashes); role != staged.Ordinary {
 		t.endStage(c)
 	}
@@ -433,30 +428,59 @@ func (t *term) label(c *commitlog.Commit) {
 	c.Wrote, c.OnlyName = summarize(c.Writes)
 }
 
-func (t *term) logCommit(c *commitlog.Commit, locked []lock.Lock) {
-	size := 0
+// logCommit returns the commit's encoding.
+func (t *term) logCommit(c *commitlog.Commit, locked []lock.Lock) (encoded []byte) {
+	if err := t.logged.Add(c); err != nil {
+		t.stopLogging(err)
+	}
+	start, size := len(t.entry.Buffer()), 0
 	for i := range c.Writes {
 		size += c.Writes[i].EncodedSize()
 	}
 	t.entry.Grow(size)
 	t.answerKeys.encrypt(c)
+	prefetch.Ahead(t.entry.Buffer(), start)
+	c.Fields(&t.entry)
 	// A full entry leaves at once. The voters then have it while its writes are being remembered.
-	if c.Fields(&t.entry); len(t.entry.Buffer()) > entryBytes {
+	if encoded = t.entry.Buffer()[start:]; len(t.entry.Buffer()) > entryBytes {
 		t.closeEntry(c.Timestamp, t.env.Now())
 	}
 	t.noteUnwrittenLocks(locked, c)
-	t.Counters.Commits.Add(1)
+	return encoded
 }
 
 func (t *term) remember(c *commitlog.Commit, hashes []uint64) {
-	t.stages.spoil(c.Writes)
 	t.history.Expect(c.Writes)
 	for i := range c.Writes {
-		w := &c.Writes[i]
-		t.history.AddHashed(w, keys.HashAt(c.Writes, hashes, i), c.Timestamp)
-		if t.rangeCache.apply(*w); w.Key.Table() == keys.SchemaTable {
+		t.history.AddHashed(&c.Writes[i], keys.HashAt(c.Writes, hashes, i), c.Timestamp)
+	}
+	t.noteWrites(c.Writes)
+}
+
+// noteWrites is all of remember but the history.
+func (t *term) noteWrites(writes []keys.Write) {
+	t.stages.spoil(writes)
+	for i := range writes {
+		w := &writes[i]
+		if t.rangeCache.count > 0 {
+			t.rangeCache.apply(*w)
+		}
+		if w.Key.Table() == keys.SchemaTable {
 			t.calls.schema++ // [R9]
 		}
+	}
+}
+
+// ageHistory also has the commits that trail indexed in the background.
+func (t *term) ageHistory(now time.Duration) {
+	t.history.Age(now, t.board.Store.Load().Frontier)
+	least := conflict.WorthHandingOff
+	if t.board.Shortcuts.Takes(shortcut.Trailing, false) {
+		least = 0
+	}
+	if work := t.history.HandOff(least); work != nil {
+		t.Counters.HandedOff.Add(1)
+		t.env.Background(actor.History, work, nil)
 	}
 }
 

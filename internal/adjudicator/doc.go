@@ -21,8 +21,8 @@
 // A call has had no attempt, and skips all but step 4 (calls.go, routines.go). It reads the table of rows (package rowtable, resident.go),
 // which loader.go fills, and which heir.go keeps warm at the likely successors. room.go says how many calls are wanted.
 //
-// A lone adjudicator that is busy decides its batches on several threads, each with a range of buckets (stretch.go, thread.go, ranges.go).
-// overlay.go keeps their commits in one order.
+// A lone adjudicator that is busy runs its calls on several threads, each with a range of buckets (round.go, thread.go, ranges.go).
+// Package order keeps their commits in one order.
 //
 // That table, negativecache.go, rangecache.go and readahead.go spare reruns their reads of stores, and batch.go spares
 // checks their cache misses. budget.go, postponed.go and pacing.go keep costly runs from taking all the time.

@@ -38,8 +38,9 @@ func (t *term) readStores(read *store.Read, done func()) {
 			done()
 		}
 	}
-	// The few misses of a warm table are answered soonest by this node's own store. A cold one's would take a processor from the deciding.
-	if read.Spare = ""; t.valve.told == Cold {
+	// A few keys are answered soonest by this node's own store. Many would take a processor from the deciding.
+	const fewKeys = 8
+	if read.Spare = ""; len(read.Rows) > fewKeys || t.valve.told == Cold {
 		read.Spare = t.board.Self.Node
 	}
 	t.stores.Start(read)

@@ -35,10 +35,6 @@ const (
 	// An heir is warm once it has had warmKeys in samples, and no scan for warmAfter. One that has stopped short
 	// of its end counts until so many more keys have not asked for it.
 	warmAfter, warmKeys = 5 * sampleEvery, 64
-	// Its scans take lateFactor times as long while its frontier is lateAfter older than usual.
-	lateFactor, lateAfter = 8, 40 * time.Millisecond
-	// Under a heavy load it begins none for backlogFor, since an heir is mostly new because of a hand-off.
-	backlogFor = time.Second
 
 	// One key in sampleOneIn is sent, every sampleEvery. The number is a prime, so that it favours no key of a call.
 	sampleOneIn       = 509
@@ -117,10 +113,7 @@ type heir struct {
 	askingOthers actor.Every
 	othersAsked  int
 	// asking says that the commit log has yet to answer.
-	asking   bool
-	lateness cluster.Lateness
-	// late says that the site's commits are.
-	late bool
+	asking bool
 	// keeps says whether the process is among the Keepers of keepsIn.
 	keeps   bool
 	keepsIn *cluster.Epoch
@@ -142,9 +135,7 @@ func (a *Adjudicator) follow(now time.Duration) time.Duration {
 		a.keepRows(now)
 		if a.rows == nil && frontier >= epoch.Start && !a.staysCold {
 			a.beginRows(epoch.Number, epoch.Generation, frontier)
-			if a.advanced, a.filling = now, now; view.Loaded {
-				a.rows.nextPageAt = now + backlogFor
-			}
+			a.advanced, a.filling = now, now
 		}
 	}
 	a.postWarmth(a.reviewRows(epoch, frontier, now))
@@ -152,7 +143,6 @@ func (a *Adjudicator) follow(now time.Duration) time.Duration {
 		return time.Second
 	}
 	if a.following.Due(now, followEvery) {
-		a.late = a.lateness.Note(a.board.Clock.Now().Sub(frontier), now) > lateAfter && view.Loaded
 		a.rows.tidy(a.RowLimits.SweptKeys)
 		if a.keeps || a.followsOn {
 			a.askDurable()
@@ -175,7 +165,7 @@ func (a *Adjudicator) reviewRows(epoch *cluster.Epoch, frontier clock.Timestamp,
 		return cluster.TableBehind
 	}
 	lag := epoch.Age(r.Through(), frontier)
-	if len(r.paid) > 0 || lag > behindAfter {
+	if len(r.paid)+r.awaited > 0 || lag > behindAfter {
 		a.filling = now
 	}
 	stuck := lag > stuckAfter && now > a.advanced+stuckAfter
@@ -199,6 +189,7 @@ func (a *Adjudicator) postWarmth(state cluster.TableState) {
 	}
 	if warmth != *a.board.Warmth.Load() {
 		a.board.Warmth.Store(new(warmth))
+		a.Counters.Rows.Warm.Store(warmth.State == cluster.TableWarm)
 	}
 }
 
@@ -279,8 +270,9 @@ func (r *resident) sampleWrites(c *commitlog.Commit) {
 	r.skip = r.oneIn - 1
 	for _, w := range c.Writes[:min(len(c.Writes), smallTxn)] {
 		if table := w.Key.Table(); c.Reruns > 0 && table >= keys.FirstUserTable && r.inUse[table] && r.Keeps(w.Key) {
-			if _, known := r.Peek(w.Key); !known {
-				r.missedWrites = append(r.missedWrites, purpose{rowtable.FilterID{Table: table}, w.Op == keys.Insert})
+			wanted := purpose{rowtable.FilterID{Table: table}, w.Op == keys.Insert}
+			if _, known := r.Peek(w.Key); !known && (wanted.forFilter && r.FilterGains(wanted.FilterID, w.Key) || !wanted.forFilter && r.HasRoom()) {
+				r.missedWrites = append(r.missedWrites, wanted)
 			}
 		}
 	}
@@ -288,7 +280,7 @@ func (r *resident) sampleWrites(c *commitlog.Commit) {
 
 func (r *resident) hasStoppedShort() bool {
 	for _, p := range r.passes {
-		if !p.left.Empty() && r.sampled < p.paidAt+warmKeys {
+		if p.scan != nil && r.sampled < p.paidAt+warmKeys {
 			return true
 		}
 	}
@@ -302,9 +294,7 @@ func (a *Adjudicator) takeSample(m *lookedUp) {
 		return
 	}
 	for _, id := range m.filters {
-		if !r.FilterIsComplete(id) {
-			a.payForPass(purpose{id, true}, a.RowLimits.SampleOneIn)
-		}
+		a.payForFilter(id, nil, a.RowLimits.SampleOneIn)
 	}
 	if r.inUse == nil || len(r.inUse) > maxPasses {
 		r.inUse, r.oneIn = map[keys.Table]bool{}, a.RowLimits.SampleOneIn

@@ -3,16 +3,13 @@ package adjudicator
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"tidewater/internal/adjudicator/rowtable"
 	"tidewater/internal/base/actor/actortest"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
-	"tidewater/internal/storage/store"
 )
 
 func newHeir(t *testing.T) *Adjudicator {
@@ -41,19 +38,5 @@ func TestHeirLoadsTheTablesThatCallsWrite(t *testing.T) {
 	}
 	if want := []purpose{{rowtable.FilterID{Table: cards}, false}, {rowtable.FilterID{Table: entries}, true}}; !slices.Equal(paid, want) {
 		t.Errorf("it scans for %v, and not for %v", paid, want)
-	}
-}
-
-func TestHeirScansSlowlyWhileCommitsAreLate(t *testing.T) {
-	rest := func(late bool) time.Duration {
-		a := newHeir(t)
-		a.late = late
-		row := recent.Row{Key: keys.Append(nil, keys.FirstUserTable, []byte("key")), Value: []byte("value")}
-		scan := &store.Scan{Span: keys.Span{Table: keys.FirstUserTable}, Buckets: keys.All, Limit: pageRows}
-		a.takePage(&pass{left: keys.All}, &store.Read{At: 100, Scan: scan, Pages: []store.Page{{Rows: []recent.Row{row}}}})
-		return a.rows.nextPageAt
-	}
-	if prompt, late := rest(false), rest(true); prompt == 0 || late != lateFactor*prompt {
-		t.Errorf("it rests for %v, and for %v while they are late", prompt, late)
 	}
 }

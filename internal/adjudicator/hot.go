@@ -53,7 +53,7 @@ func (x *txn) rewritten(yield func(keys.Key) bool) {
 func (t *term) rewritten(writes []keys.Write, sent clock.Timestamp) iter.Seq[keys.Key] {
 	return func(yield func(keys.Key) bool) {
 		for _, w := range writes {
-			if _, newer := t.history.Newer(w.Key, w.Key.Hash(), sent); newer && !yield(w.Key) {
+			if t.rows.AsOf(w.Key) > sent && !yield(w.Key) {
 				return
 			}
 		}

@@ -1,42 +1,44 @@
 package adjudicator
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"tidewater/internal/adjudicator/rowtable"
+	background "tidewater/internal/base/budget"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/storage/store"
 )
 
-// A row costs a store far less in a scan than by its key. So a table whose keys miss is scanned in the background: into
-// the table of rows if the keys turn out to have rows, and into a filter if they do not. Each miss pays for a few rows
-// of the scan. A huge table that is seldom asked about thus costs little, and one that stops missing costs nothing more.
-// This only schedules.
+// A row costs a store far less in a scan than by its key. So a table whose keys miss is loaded in the background: into
+// the table of rows if the keys turn out to have rows, and into a filter if they do not. Each miss pays for a few rows.
+// A huge table that is seldom asked about thus costs little, and one that stops missing costs nothing more.
+// This file says what is loaded and when, and only schedules. scan.go does the reading.
 
 const (
 	// A miss pays for rowsPerMiss, which cost the stores about four times what it did.
 	rowsPerMiss = 256
-	// A page is long enough to give way to the stores' other reads.
-	pageRows, pagesAtOnce = 2048, 4
-	// Each row of a page puts the next off by timePerRow. That makes half a million a second, and a tenth of this thread.
-	timePerRow = 2 * time.Microsecond
-	// maxCredit bounds what misses can pay ahead, in rows.
-	maxCredit = 1 << 20
-	// A page that has failed is tried again after retryPageAfter. A table is scanned again for the same purpose only after rescanAfter.
-	retryPageAfter, rescanAfter = 200 * time.Millisecond, time.Hour
-	maxPasses                   = 1024
+	// A page is long enough to give way to the stores' other reads, and keeps this thread for under a millisecond.
+	pageRows, pagesAtOnce = 4096, 8
+	// Misses must have paid for leastCredit rows before any is read, and can pay ahead for maxCredit.
+	leastCredit, maxCredit = 2048, 1 << 20
+	// A table is loaded again for the same purpose once misses have paid for it repeatPrice times, and that doubles up to maxDoublings times.
+	repeatPrice, maxDoublings = 16, 16
+	maxPasses                 = 1024
+	// A row takes this thread leastRowTime at least. Pages get usedPart of the time that it has left, and leastPart of all.
+	leastRowTime        = 50 * time.Nanosecond
+	usedPart, leastPart = 3.0 / 4, 1.0 / 8
 )
 
-// purpose is what a table is scanned for.
+// purpose is what a table is loaded for.
 type purpose struct {
 	rowtable.FilterID
 	forFilter bool
 }
 
-// pass is a scan of a table that is due, under way or over.
+// pass is the loading of a table that is due, under way or over.
 type pass struct {
 	purpose
 	// credit is how many rows misses have paid for, less those that have been read.
@@ -45,44 +47,53 @@ type pass struct {
 	paidAt int
 	// queued says that it is among the paid.
 	queued bool
-	// left are the buckets that have yet to be ended, of which there are none before the pass begins. from has where each goes on,
-	// and is nil until the table is known to be too large for one page.
-	left      keys.Set
-	from      map[keys.Bucket][]byte
-	notBefore time.Duration
-	// spoiled says that a large commit has cost it its filter, so that it may begin again at once.
-	spoiled bool
+	// scan is nil unless it is under way. ended counts the earlier ones.
+	scan  *scan
+	ended int
 }
 
 // loader has the passes of one table of rows.
 type loader struct {
 	passes map[purpose]*pass
-	// paid are those that have the credit for a page. They take turns.
+	// paid are those that may ask for a page. They take turns.
 	paid []*pass
-	// reading counts the pages that are on their way. The next are not asked for before nextPageAt.
-	reading    int
+	// awaited counts the pages that have been asked for, and not been taken. The next of those that have arrived is taken at nextPageAt.
+	awaited    int
+	arrived    []*page
 	nextPageAt time.Duration
+	// unpacked is reused from one page to the next.
+	unpacked []recent.Row
 }
 
 // noteMisses follows a read of keys that the table of rows lacked. Each stands for so many misses.
 func (a *Adjudicator) noteMisses(rows []recent.Row, weight int) {
 	a.Counters.Rows.Misses.Add(uint64(len(rows)))
-	for _, row := range rows {
-		table := row.Key.Table()
-		if table < keys.FirstUserTable && (table != keys.NameTable || row.Value != nil) {
-			continue
+	hasRoom := a.rows.HasRoom()
+	for i := range rows {
+		switch row, table := &rows[i], rows[i].Key.Table(); {
+		case table < keys.FirstUserTable && (table != keys.NameTable || row.Value != nil):
+		case row.Value == nil:
+			a.payForFilter(rowtable.FilterID{Table: table}, row.Key, weight)
+		case hasRoom:
+			a.payForPass(purpose{rowtable.FilterID{Table: table}, false}, weight)
 		}
-		a.payForPass(purpose{rowtable.FilterID{Table: table}, row.Value == nil}, weight)
+	}
+}
+
+// payForFilter counts so many misses of a key that had no row, or of some that are not known if that is nil.
+func (a *Adjudicator) payForFilter(id rowtable.FilterID, key keys.Key, weight int) {
+	if a.rows.FilterGains(id, key) {
+		a.payForPass(purpose{id, true}, weight)
 	}
 }
 
 // payForPass counts so many misses toward a pass.
 func (a *Adjudicator) payForPass(wanted purpose, weight int) {
-	if wanted.forFilter && a.rows.FilterIsComplete(wanted.FilterID) {
-		return // Every filter lets some absent keys through, and another scan would only fill it.
+	if wanted.forFilter && !a.board.Shortcuts.Allows(shortcut.Filters) {
+		return
 	}
 	l := &a.rows.loader
-	if p := l.pass(wanted); p != nil && a.env.Now() >= p.notBefore {
+	if p := l.pass(wanted); p != nil {
 		p.credit, p.paidAt = min(p.credit+weight*rowsPerMiss, maxCredit), a.rows.sampled
 		l.queueIfPaid(p)
 	}
@@ -94,6 +105,11 @@ func (l *loader) pass(wanted purpose) *pass {
 		return p
 	}
 	if l.passes == nil || len(l.passes) >= maxPasses {
+		for _, p := range l.passes {
+			if !p.queued {
+				p.scan = nil // Its pages must not reach the filter of a later pass.
+			}
+		}
 		l.passes = map[purpose]*pass{}
 		for _, p := range l.paid {
 			l.passes[p.purpose] = p
@@ -103,6 +119,29 @@ func (l *loader) pass(wanted purpose) *pass {
 	l.passes[wanted] = p
 	return p
 }
+
+// isPaid reports whether the pass may go on. A scan that is past its middle is ended in any case, since its misses grow rare.
+func (p *pass) isPaid() bool {
+	if p.scan == nil {
+		return p.credit >= leastCredit
+	}
+	return p.credit > 0 || p.scan.step == outlining || p.scan.left.Len() < keys.Buckets/2
+}
+
+func (l *loader) queueIfPaid(p *pass) {
+	if !p.queued && p.isPaid() {
+		l.paid, p.queued = append(l.paid, p), true
+	}
+}
+
+// endScan makes another dear, since misses that one has not prevented are mostly those that none can.
+func (p *pass) endScan() {
+	p.credit = -repeatPrice * max(p.scan.rows, leastCredit) << min(p.ended, maxDoublings)
+	p.scan, p.ended = nil, p.ended+1
+}
+
+// spoil is for a pass whose filter has been dropped through no fault of its own.
+func (p *pass) spoil() { p.scan, p.credit = nil, max(p.credit, 0) }
 
 // readForRows begins a read of the stores for the table of rows. done is not called if that table has been dropped by then.
 func (a *Adjudicator) readForRows(read *store.Read, done func()) {
@@ -129,101 +168,41 @@ func (t *term) loadRows(now time.Duration) time.Duration {
 	return t.load(now)
 }
 
-// load asks for the next page, if one is due. It returns how long it can go without being called again.
+// load takes a page if one is due, and asks for more. It returns how long it can go without being called again.
 func (a *Adjudicator) load(now time.Duration) time.Duration {
 	r := a.rows
-	if r == nil || r.reading > 0 || len(r.paid) == 0 {
+	if r == nil || len(r.paid)+len(r.arrived) == 0 {
 		return time.Second
 	}
-	if now < r.nextPageAt {
-		return r.nextPageAt - now
+	if now >= r.nextPageAt && len(r.arrived) > 0 {
+		page, began := r.arrived[0], a.env.Now()
+		r.arrived, r.awaited = slices.Delete(r.arrived, 0, 1), r.awaited-1
+		rows := a.takePage(page)
+		took := a.env.Now() - began
+		a.work.loading += took
+		r.nextPageAt = began + a.pageTime(max(took, time.Duration(rows)*leastRowTime))
 	}
-	p := r.paid[0]
-	if p.left.Empty() {
-		if p.left, p.from, p.spoiled = keys.All, nil, false; p.forFilter {
-			r.BeginFilter(p.FilterID)
+	for idle := 0; idle < len(r.paid) && r.awaited < pagesAtOnce; {
+		p := r.paid[0]
+		if idle++; p.isPaid() && a.askForPage(p) {
+			idle = 0
+		}
+		r.paid, p.queued = slices.Delete(r.paid, 0, 1), false
+		if r.queueIfPaid(p); !p.queued {
+			idle = 0
 		}
 	}
-	switch since, filtered := r.FilterSince(p.FilterID); {
-	case p.forFilter && !filtered, !p.forFilter && !r.HasRoom():
-		p.left = keys.Set{}
-		r.endTurn(p, now)
-		return 0
-	case p.forFilter && min(a.board.Store.Load().Frontier, r.Through()) < since:
-		return sweepEvery // The stores lack writes from before the filter was begun.
+	if len(r.arrived) > 0 {
+		return max(r.nextPageAt-now, 0)
 	}
-	scans := p.nextScans(a.RowLimits.PageRows, p.forFilter && a.term != nil)
-	r.reading, r.nextPageAt = len(scans), now
-	for i := range scans {
-		read := &store.Read{Scan: &scans[i]}
-		a.readForRows(read, func() {
-			a.takePage(p, read)
-			if r.reading--; r.reading == 0 {
-				r.endTurn(p, a.env.Now())
-			}
-		})
-	}
-	return time.Second
+	return sweepEvery
 }
 
-// nextScans returns those of the pass's next turn. Every insert misses until a filter is complete, so an adjudicator's pass for one
-// is urgent: its pages are too short to give way to other reads, and more of them go at once.
-func (p *pass) nextScans(limit int, urgent bool) (scans []store.Scan) {
-	count := pagesAtOnce
-	if urgent {
-		count, limit = 4*count, max(limit/4, 1)
+// pageTime returns how long after it began the next page may be taken, if one has kept the thread for so long.
+func (a *Adjudicator) pageTime(took time.Duration) time.Duration {
+	atFullSpeed := time.Duration(float64(took) / max(usedPart*(1-a.work.share), leastPart))
+	if a.term != nil {
+		return atFullSpeed // Its commits are late for want of these rows, so to give way to them would keep them late.
 	}
-	if p.from == nil { // Most tables are small, and one page of all buckets then spares 256 requests.
-		return []store.Scan{{Span: keys.Span{Table: p.Table}, Buckets: keys.All, Limit: limit}}
-	}
-	for bucket := range p.left.Each() {
-		span := keys.Span{Table: p.Table, Narrow: true, Bucket: bucket, Start: p.from[bucket]}
-		if scans = append(scans, store.Scan{Span: span, Buckets: span.Buckets(), Limit: limit}); len(scans) == count {
-			break
-		}
-	}
-	return scans
-}
-
-func (a *Adjudicator) takePage(p *pass, read *store.Read) {
-	r, q := a.rows, read.Scan
-	if read.Err != nil {
-		r.nextPageAt = a.env.Now() + retryPageAfter
-		return
-	}
-	page, ended := q.Merge(read.Pages), keys.Set{}
-	switch {
-	case !page.More:
-		ended, p.left = q.Buckets, p.left.Without(q.Buckets)
-	case q.Span.Narrow:
-		p.from[q.Span.Bucket] = bytes.Clone(page.Edge)
-	default:
-		p.from, page.Rows = map[keys.Bucket][]byte{}, nil // They will come again, bucket by bucket.
-	}
-	if p.forFilter && !r.ShowKeys(p.FilterID, page.Rows, read.At, ended) || !p.forFilter && !r.Preload(page.Rows, read.At) {
-		p.left = keys.Set{}
-	}
-	a.Counters.Rows.Scanned.Add(uint64(len(page.Rows)))
-	// A wide row costs more to read, to send and to copy.
-	cost := len(page.Rows) + page.Size()/128
-	rest := time.Duration(cost) * timePerRow
-	if a.term == nil && a.late { // An adjudicator's own scans spare its calls more than they cost.
-		rest *= lateFactor
-	}
-	r.nextPageAt, p.credit = r.nextPageAt+rest, p.credit-cost
-}
-
-// endTurn ends the turn of the first paid pass.
-func (l *loader) endTurn(p *pass, now time.Duration) {
-	if p.left.Empty() && !p.spoiled {
-		p.credit, p.from, p.notBefore = 0, nil, now+rescanAfter
-	}
-	l.paid, p.queued = slices.Delete(l.paid, 0, 1), false
-	l.queueIfPaid(p)
-}
-
-func (l *loader) queueIfPaid(p *pass) {
-	if !p.queued && p.credit >= pageRows {
-		l.paid, p.queued = append(l.paid, p), true
-	}
+	return a.board.Budget.Stretch(background.Scans, atFullSpeed)
 }

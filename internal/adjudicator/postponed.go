@@ -35,12 +35,7 @@ func (t *term) postponeCall(c *call, client uint16) {
 
 // resume ends one of a transaction's waits for a store, for the budget or for a compiler.
 func (t *term) resume(x *txn) {
-	switch {
-	case x.state == ended || t.term != t || x.fetching > 1:
-	case !x.tooOld && t.shares() && x.suitsAnyThread():
-		t.batch.add(x) // It counts as waiting until then.
-		return
-	default:
+	if x.state != ended && t.term == t && x.fetching <= 1 {
 		t.schedule(&x.intent)
 	}
 	x.fetching--
@@ -56,7 +51,7 @@ func (t *term) runPostponed() (waited bool) {
 	// Jobs that turn out cheap are charged nothing. So a class that only seemed slow leaves the queue as fast as it would have been read.
 	for resumed := 0; b.queue.jobs > 0 && b.spent < turnWork && resumed < t.TurnRecords; {
 		resumed += t.resumeSome()
-		spent := t.runCalls() + t.decideBatch()
+		spent := t.runCalls()
 		b.spent += spent
 		t.advanceAll()
 	}
@@ -64,7 +59,7 @@ func (t *term) runPostponed() (waited bool) {
 	return waited
 }
 
-// resumeSome takes one job from the queue, or for a stretch enough to use up each thread's budget. It returns how many.
+// resumeSome takes one job from the queue, or for a round enough calls to use up each thread's budget. It returns how many.
 func (t *term) resumeSome() (count int) {
 	q, least, weight := &t.budget.queue, 1, 0
 	if t.shares() {
@@ -77,7 +72,7 @@ func (t *term) resumeSome() (count int) {
 			weight -= j.call.routine.weight
 		} else {
 			t.resume(j.txn)
-			weight -= j.txn.weight()
+			return count + 1
 		}
 	}
 	return count

@@ -19,7 +19,7 @@ type workingRoutine struct {
 	finished *[]byte
 }
 
-func (workingRoutine) Keys([]byte, func(keys.Key)) {}
+func (workingRoutine) Keys([]byte, *keys.List) {}
 
 func (r workingRoutine) Run(_ Source, _ uint64, _ []byte, allowed time.Duration) *Result {
 	work := time.Duration(r.millis) * time.Millisecond
@@ -57,7 +57,7 @@ type slowRoutine struct {
 	template []byte
 }
 
-func (slowRoutine) Keys([]byte, func(keys.Key)) {}
+func (slowRoutine) Keys([]byte, *keys.List) {}
 
 func (r slowRoutine) Run(Source, uint64, []byte, time.Duration) *Result {
 	took := time.Duration(r.template[0])*10*time.Microsecond + r.pause
@@ -206,21 +206,20 @@ func TestClassIsParkedOnlyByItsOwnDelay(t *testing.T) {
 	}
 }
 
-func TestPostponedCallsAreNoGainOfAStretch(t *testing.T) {
+func TestPostponedCallsAreNoGainOfARound(t *testing.T) {
 	c := newCrowd(t)
 	c.reruns.Open = func([]byte) Routine { return workingRoutine{millis: 2, finished: new([]byte)} }
 	c.useThreads(4)
 	c.call(heavyCall, 40)
-	r, want := &c.term.ranges, 4*stretchWeight/maxBatch
-	if got := c.Counters.InStretches.Load(); got != 4 || r.done != want || r.attempted != want {
-		t.Errorf("%d calls committed, which weigh %d, but %d counts as done and %d as attempted", got, want, r.done, r.attempted)
+	if got, done := c.Counters.InRounds.Load(), c.term.ranges.done; got != 4 || done != 4*int(2*time.Millisecond/workPerWeight) {
+		t.Errorf("%d calls committed, and a weight of %d counts as done", got, done)
 	}
 }
 
 // quickRoutine is flat, and writes nothing.
 type quickRoutine struct{ Routine }
 
-func (quickRoutine) Keys([]byte, func(keys.Key)) {}
+func (quickRoutine) Keys([]byte, *keys.List) {}
 
 func (quickRoutine) Run(Source, uint64, []byte, time.Duration) *Result {
 	return &Result{Flat: true}
@@ -235,10 +234,10 @@ func TestFlatCallsUseThreadsOnceOneIsBusy(t *testing.T) {
 		c.Threads.Count, c.term.threads = 3, nil
 		c.term.startThreads()
 		c.call("flat", each) // Its weight begins high.
-		c.term.ranges.review(percent)
+		c.term.ranges.review(100, time.Duration(percent))
 		c.call("flat", each)
-		if all, shared := c.Counters.FlatCalls.Load(), c.Counters.InStretches.Load(); all != 2*each || shared != want {
-			t.Errorf("at %d%%, %d of %d calls were in stretches, want %d", percent, shared, all, want)
+		if all, shared := c.Counters.FlatCalls.Load(), c.Counters.InRounds.Load(); all != 2*each || shared != want {
+			t.Errorf("at %d%%, %d of %d calls were in rounds, want %d", percent, shared, all, want)
 		}
 	}
 }

@@ -199,9 +199,6 @@ func knownPart(q *store.Scan, known keys.Span) keys.Span {
 // cacheSpan caches a hot span that is up to date, from where a scan begins in it. If a request
 // brought the span, it is read again from the stores. No one waits for that.
 func (t *term) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
-	if t.rangeCache.find(q, filter) != nil {
-		return // Another attempt of the same stretch has asked too.
-	}
 	if hot.fetched && hot.doubts == t.doubts {
 		t.addRange(hot, q, filter)
 		return

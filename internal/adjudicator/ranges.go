@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater/internal/base/cluster"
@@ -8,36 +9,42 @@ import (
 	"tidewater/internal/base/shortcut"
 )
 
-// Each of a lone adjudicator's threads has a range of buckets, and is the first to take the transactions that begin there. Those that want
-// the same rows thus mostly run one after another, and seldom spoil each other's attempts. Any thread can safely decide any transaction,
-// so all of this only schedules, and a bound moves with no pause. See journal/ranges.md.
+// Each of a lone adjudicator's threads has a range of buckets, and is the first to take the calls that begin there. Those that want
+// the same rows thus mostly run one after another, and seldom spoil each other's attempts. Any thread can safely decide any call,
+// so all of this only schedules, and a bound moves with no pause. See journal/rounds.md.
 
 // Threads says how an adjudicator decides on several at once. With the zero value it has one.
 type Threads struct {
 	Count int
-	// NewRunner is called for each but the first, when that first needs one. Several may call it at once.
-	NewRunner func() Runner
 	// Run is that of a crew.Crew. If it is nil, the core takes the threads' steps itself, in an order drawn from its Env, however short the batch.
-	Run func(threads int, hurry bool, work func(thread int))
+	Run func(threads int, awake time.Duration, work func(thread int))
 	// Always says to use them even while one would keep up, or would be as fast.
 	Always bool
 }
 
-// maxThreads is where the part of a stretch that does not divide has come to take half of its time.
+// maxThreads is where the part of a round that does not divide has come to take half of its time.
 const maxThreads = 8
 
-// ThreadsFor returns the number for a node that has so many cores. It leaves a quarter of them, and at least one, to the log, the store and the clients.
-// Threads beyond the fourth gain little, so for those it leaves half.
-func ThreadsFor(cores int) int { return min(max(cores*3/4, 1), max(cores/2, 4), maxThreads) }
+// ThreadsFor returns the number for a node that has so many cores. It leaves about half of them to the log, the store and the clients.
+// On fewer than leastCores those already wait for processors at a high load, and more threads would only take turns with them.
+func ThreadsFor(cores int) int {
+	const leastCores = 5
+	if cores < leastCores {
+		return 1
+	}
+	return min((cores+1)/2, maxThreads)
+}
 
 const (
-	// The other threads are woken while all work together takes more than sharePercent of one's time.
-	sharePercent = 60
-	// Stretches are not worth their cost if they go less than leastGain times as fast as the core would alone. That is so for one hot row,
-	// and on a machine with no idle core. After poorPeriods of that in a row the threads rest, each time twice as long, up to longestPause periods.
-	// But short stretches, in which the threads wake late, say little of what long ones would gain. Those earn briefPause at most.
-	leastGain                             = 1.2
+	// The other threads are woken while the work would take more than sharePercent of one's time.
+	sharePercent = 70
+	// Rounds are not worth their cost if they go less than leastGain times as fast as the core last did alone. That is so for one row that all
+	// read and write, and on a machine with no idle core. After poorPeriods of that in a row the threads rest, each time twice as long, up to
+	// longestPause periods. But short rounds, in which the threads wake late, say little of what long ones would gain. Those earn briefPause at most.
+	leastGain                             = 1.1
 	poorPeriods, briefPause, longestPause = 2, 4, 64
+	// What the core needed alone may have been measured while its rows were cold. So that fades, until a short rest measures it again.
+	fading = 0.998
 	// The bounds are moved every boundsEvery, and the load is reported every reportEvery.
 	boundsEvery, reportEvery = 250 * time.Millisecond, time.Second
 )
@@ -57,10 +64,10 @@ type ranges struct {
 // sharing decides, period by period, whether the core shares its work with the other threads.
 type sharing struct {
 	wanted bool
-	// took is the time of the period's stretches, and alone what the core would have needed for them. inShort is the part of took in those of under hurryWeight.
-	took, alone, inShort time.Duration
-	// attempted and done are as in a share, for all threads.
-	attempted, done int
+	// done is the weight of the period's calls that have committed. inRounds is the weight of its rounds, and inShort of those under hurryWeight.
+	done, inRounds, inShort int
+	// alone is what a weight of 1 has lately cost the core, with all its other work, in periods that had no round.
+	alone float64
 	// poor counts periods in a row. pause is how many the threads are still to rest, and lastPause the length of the last rest.
 	poor, pause, lastPause int
 }
@@ -71,18 +78,16 @@ func (t *term) startThreads() {
 		count = 1
 	}
 	for number := range count {
-		t.threads = append(t.threads, &thread{t: t, number: number, callSource: new(callSource), meters: map[uint16]*costMeter{}})
+		t.threads = append(t.threads, &thread{t: t, number: number, callSource: new(callSource)})
 	}
-	t.stretch.queues = make([]groupQueue, count)
+	t.own, t.meters = t.threads[0], map[uint16]*costMeter{}
+	t.round.queues = make([]groupQueue, count)
 	t.ranges = ranges{ends: make([]int, count), busy: make([]time.Duration, count), movedAt: now, reported: now}
 	t.ranges.moveBounds()
-	if len(t.runners) < count {
-		t.runners = make([]Runner, count)
-	}
 	t.reportRanges(now)
 }
 
-// shares reports whether batches are to be gathered for stretches.
+// shares reports whether batches are to be gathered for rounds.
 func (t *term) shares() bool {
 	return len(t.threads) > 1 && t.rows != nil && (t.ranges.wanted || t.Threads.Always)
 }
@@ -103,7 +108,7 @@ func (t *term) threadsFor(jobs, weight int) int {
 // isFull reports whether such a batch is to be decided without waiting for more.
 func (t *term) isFull(jobs, weight int) bool {
 	if t.shares() {
-		return weight >= stretchWeight
+		return weight >= roundWeight
 	}
 	return jobs >= maxBatch
 }
@@ -114,51 +119,44 @@ func (r *ranges) note(bucket keys.Bucket, weight int) {
 	r.counts[bucket]++
 }
 
-// noteStretch follows the second phase of one, in which the core's own thread has worked for a part of the time.
-func (s *sharing) noteStretch(crew []*thread, weight int, worked, took time.Duration) {
-	done := 0
-	for _, th := range crew {
-		done, s.attempted = done+th.done, s.attempted+th.attempted
-	}
-	s.done += done
-	if attempted := crew[0].attempted; attempted > 0 {
-		s.took, s.alone = s.took+took, s.alone+worked*time.Duration(done)/time.Duration(attempted)
-		if weight < hurryWeight {
-			s.inShort += took
-		}
+func (s *sharing) noteRound(weight int) {
+	if s.inRounds += weight; weight < hurryWeight {
+		s.inShort += weight
 	}
 }
 
-// review ends a period, in which all threads together have worked for so many percent of its length.
-func (s *sharing) review(percent int) {
+// review ends a period of some length, for part of which the core has been busy.
+func (s *sharing) review(length, busy time.Duration) {
+	needed := busy
 	switch {
-	case s.pause > 0:
-		s.pause--
-	case s.took == 0:
-	case float64(s.alone) >= leastGain*float64(s.took):
-		s.poor, s.lastPause = 0, s.lastPause/2
-	case 2*s.attempted > 3*s.done && s.took > busyEvery/4: // The traffic is to blame, and that changes more slowly than the machine's load.
-		s.pause = longestPause
+	case s.inRounds == 0:
+		if s.pause = max(s.pause-1, 0); s.done > 0 {
+			cost := float64(busy) / float64(s.done)
+			s.alone = (cmp.Or(s.alone, cost) + cost) / 2
+		}
+	case s.alone*float64(s.done) >= leastGain*float64(busy):
+		needed, s.poor, s.lastPause = time.Duration(s.alone*float64(s.done)), 0, s.lastPause/2
+		s.alone *= fading
 	case s.poor+1 < poorPeriods:
 		s.poor++
 	default:
-		if s.lastPause = min(max(2*s.lastPause, 1), longestPause); 2*s.inShort > s.took {
+		if s.lastPause = min(max(2*s.lastPause, 1), longestPause); 2*s.inShort > s.inRounds {
 			s.lastPause = min(s.lastPause, briefPause)
 		}
 		s.pause = s.lastPause
 	}
-	s.wanted = s.pause == 0 && percent >= sharePercent
-	s.took, s.alone, s.inShort, s.attempted, s.done = 0, 0, 0, 0, 0
+	s.wanted = s.pause == 0 && 100*needed >= sharePercent*length
+	s.done, s.inRounds, s.inShort = 0, 0, 0
 }
 
 // reviewRanges ends a period of some length, for part of which the core has been busy.
 func (t *term) reviewRanges(now, length, busy time.Duration) {
-	r, total := &t.ranges, time.Duration(0)
+	r := &t.ranges
 	t.threads[0].busy = busy
 	for i, th := range t.threads {
-		r.busy[i], total, th.busy = r.busy[i]+th.busy, total+th.busy, 0
+		r.busy[i], th.busy = r.busy[i]+th.busy, 0
 	}
-	r.review(int(100 * total / length))
+	r.review(length, busy)
 	r.wanted = t.board.Shortcuts.Takes(shortcut.Threads, r.wanted)
 	if now >= r.reported+reportEvery {
 		t.reportRanges(now)

@@ -42,10 +42,12 @@ func TestThreadsAreWokenOnlyWhileTheyHelp(t *testing.T) {
 	// shared returns in how many of some periods the work is shared.
 	shared := func(periods, percent int, gain float64) (count int) {
 		for range periods {
-			if s.wanted {
-				count, s.took, s.alone = count+1, time.Millisecond, time.Duration(gain*float64(time.Millisecond))
+			busy := time.Duration(percent) * time.Millisecond
+			if s.done = percent; s.wanted {
+				s.noteRound(roundWeight)
+				count, busy = count+1, time.Duration(float64(busy)/gain)
 			}
-			s.review(percent)
+			s.review(100*time.Millisecond, busy)
 		}
 		return count
 	}
@@ -64,19 +66,19 @@ func TestThreadsAreWokenOnlyWhileTheyHelp(t *testing.T) {
 	if n := shared(longestPause+100, 100, 2); n < 100 {
 		t.Errorf("once cores were idle again, only %d periods were shared", n)
 	}
-	s.took, s.alone, s.attempted, s.done = busyEvery, busyEvery, 3, 1
-	if s.review(100); shared(longestPause, 100, 1) > 0 {
-		t.Error("one hot row was soon shared again")
+	if n := shared(100, sharePercent-1, 2); n > 1 {
+		t.Errorf("once the load had fallen, it was shared for %d periods", n)
 	}
 }
 
-func TestShortStretchesEarnOnlyABriefRest(t *testing.T) {
+func TestShortRoundsEarnOnlyABriefRest(t *testing.T) {
 	var s sharing
 	for range 1000 {
 		if s.wanted {
-			s.noteStretch([]*thread{{share: share{attempted: 1, done: 1}}}, hurryWeight-1, time.Millisecond, time.Millisecond)
+			s.noteRound(hurryWeight - 1)
 		}
-		if s.review(100); s.pause > briefPause {
+		s.done = 1
+		if s.review(time.Second, time.Second); s.pause > briefPause {
 			t.Fatalf("the threads are to rest for %d periods", s.pause)
 		}
 	}

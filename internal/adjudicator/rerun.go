@@ -54,10 +54,13 @@ type Result struct {
 	Ending Ending
 	Writes []keys.Write
 	// Flat says that a flat program has run it. Hashes then has those of the written keys.
-	Flat   bool
-	Hashes []uint64
+	// Fused says that the program was a fused one too.
+	Flat, Fused bool
+	Hashes      []uint64
 	// Locked is as in a Request.
 	Locked []lock.Lock
+	// Deltas are only of a call, and in the order of Writes.
+	Deltas []Delta
 	Answer []byte
 	// Work is how much it used. Client is whose share of the time that is.
 	Work   time.Duration
@@ -93,12 +96,8 @@ const (
 
 // source implements Source, for one rerun.
 type source struct {
-	t     *term
-	x     *txn
-	meter *costMeter
-	// allowed is the rerun's, and changed is what the transaction had before it.
-	allowed Allowance
-	changed bool
+	t *term
+	x *txn
 	// grew says that the transaction has got an item that its intents may not cover.
 	grew bool
 	// unsure says that it has read what has yet to be checked, and lost what cannot be had here.
@@ -111,49 +110,37 @@ type source struct {
 	missingScans           []store.Scan
 }
 
-func (s *source) begin(x *txn) *source {
-	m := x.thread.meter(x.cost.class)
-	*s, x.changed = source{t: x.thread.t, x: x, meter: m, allowed: x.allowance(m), changed: x.changed}, false
-	x.rerunStart = 0
-	return s
+// rerunning is the memory of a term's reruns and deltas.
+type rerunning struct {
+	// meters has one for each class of requests that has been run again.
+	meters map[uint16]*costMeter
+	// rowCopies has the rows that reruns took from the table lately. Its memory is never used again.
+	rowCopies recent.Arena
+
+	// These are reused from one attempt to the next.
+	source      source
+	deltaValues []byte
+	deltaWrites []keys.Write
 }
 
 // Find implements Source.
 func (s *source) Find(key keys.Key, _ uint64) []byte { return s.Get(key) }
 
-// rerun runs the transaction for which the thread's source has been begun. It reads that source, or what lies over it.
-func (th *thread) rerun(reads Source) Result {
-	run := &th.t.runners[th.number]
-	if th.number == 0 {
-		run = &th.t.reruns.Run
-	} else if *run == nil {
-		*run = th.t.Threads.NewRunner()
-	}
-	s := &th.source
-	x, result := s.x, Result{Ending: OutOfWork, Client: s.meter.client}
-	if s.allowed.Work > 0 {
-		th.t.Counters.Reruns.Add(1)
-		began := th.t.env.Now()
-		result = (*run)(reads, x.program, s.allowed)
-		th.noteRun(job{txn: x}, s.meter, began, &result)
-	}
-	x.cost.work = result.Work
-	return result
-}
-
 // rerun makes another attempt at a transaction that has all its intents. It reports whether the
 // transaction should be advanced again at once.
 func (t *term) rerun(x *txn) bool {
-	s := x.thread.source.begin(x)
-	result := x.thread.rerun(s)
-	return t.concludeRerun(s, &result)
-}
-
-// concludeRerun is the rest of rerun.
-func (t *term) concludeRerun(s *source, result *Result) bool {
-	x, changed := s.x, s.changed
-	keepsChanging := x.keepsChanging(changed)
-	if t.suspends(x, s.allowed, result) {
+	s, meter, changed := &t.source, t.meter(x.cost.class), x.changed
+	allowed, result := t.allowance(x, meter), &Result{Ending: OutOfWork, Client: meter.client}
+	*s, x.changed, x.rerunStart = source{t: t, x: x}, false, 0
+	if allowed.Work > 0 {
+		t.Counters.Reruns.Add(1)
+		began := t.env.Now()
+		*result = t.reruns.Run(s, x.program, allowed)
+		t.own.noteRun(job{txn: x}, meter, began, result)
+	}
+	// Its keys may depend on a hot value, which it may then have to retain.
+	keepsChanging := changed && x.extensions > 0
+	if t.suspends(x, allowed, result) {
 		x.changed = changed
 		return true
 	}
@@ -212,10 +199,6 @@ func (t *term) concludeRerun(s *source, result *Result) bool {
 	return true
 }
 
-// keepsChanging reports whether a transaction's keys may depend on a hot value, given whether what it reads has been written since
-// its last rerun. It may then have to retain that value, or wait for one that does, and only the core can see to either.
-func (x *txn) keepsChanging(changed bool) bool { return changed && x.extensions > 0 }
-
 func (t *term) blocked(x *txn) bool {
 	_, blocked := t.obstacle(x)
 	return blocked
@@ -232,7 +215,7 @@ func (s *source) Peek(key keys.Key) []byte {
 // Taken implements Source.
 func (s *source) Taken(l lock.Lock) bool {
 	s.triedLock = true
-	return s.x.thread.taken(s.x.client, &l)
+	return s.t.queue.Taken(s.x.client, &l)
 }
 
 // Missed implements Source.
@@ -263,7 +246,7 @@ func (s *source) Get(key keys.Key) []byte {
 	if value, shown := s.t.rangeCache.get(key); shown {
 		return value
 	}
-	if value, known := s.x.thread.lookUp(key, key.Hash()); known {
+	if value, known := s.t.own.lookUp(key, key.Hash()); known {
 		return s.keep(item, key, value)
 	}
 	vacantAt, knownAbsent := s.t.knownAbsent(key)
@@ -291,10 +274,10 @@ func (s *source) Get(key keys.Key) []byte {
 // keep gives the transaction a row of the table, for which it may have an item already. If it has to wait, the row is checked from now.
 func (s *source) keep(item *item, key keys.Key, value []byte) []byte {
 	if item == nil {
-		item, s.grew = s.t.addItem(s.x, s.x.thread.rowCopies.Copy(key), s.t.last), true
+		item, s.grew = s.t.addItem(s.x, s.t.rowCopies.Copy(key), s.t.last), true
 	}
 	if item.known, item.value = true, nil; value != nil {
-		item.value = s.x.thread.rowCopies.Copy(value)
+		item.value = s.t.rowCopies.Copy(value)
 	}
 	return item.value
 }
@@ -302,11 +285,11 @@ func (s *source) keep(item *item, key keys.Key, value []byte) []byte {
 // Scan implements Source. It answers from the cached range, or else the transaction's own span, that covers
 // the most of q's beginning.
 func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
-	if w := s.x.thread.useRange(q, filter); w != nil {
+	if w := s.t.own.useRange(q, filter); w != nil {
 		s.lastRange = w
 		return pageOf(w.rows, w.span, q)
 	}
-	if page, knowledge := s.x.thread.scanRows(q, &s.x.thread.rowCopies); knowledge >= rowtable.Vacant {
+	if page, knowledge := s.t.own.scanRows(q, &s.t.rowCopies); knowledge >= rowtable.Vacant {
 		return page
 	}
 	var best *spanItem
@@ -340,9 +323,7 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		return store.Page{}
 	}
 	if newer >= hotWrites || s.x.extensions > 0 && len(best.Matched) > fetchRows {
-		t, hot, scan, filter := s.t, *best, *q, bytes.Clone(filter)
-		scan.Span.Start, scan.Span.End = bytes.Clone(q.Span.Start), bytes.Clone(q.Span.End)
-		s.x.thread.change(func() { t.cacheSpan(&hot, &scan, filter) })
+		s.t.cacheSpan(best, q, filter)
 	}
 	return pageOf(best.rows, best.Span, q)
 }

@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/adjudicator/rowtable"
@@ -34,10 +35,14 @@ type RowCounters struct {
 	Hits, Misses atomic.Uint64
 	// Scanned counts the rows that were read in the background, and Dropped the times that a whole table was given up.
 	Evicted, Scanned, Dropped atomic.Uint64
+	// Outlined counts the filters that were given the stores' outline of their tables.
+	Outlined atomic.Uint64
 	// Inherited counts the terms that began with the table that the process had kept.
 	Inherited atomic.Uint64
 	// Rows, Bytes and Filters are gauges.
 	Rows, Bytes, Filters atomic.Int64
+	// Warm says that its state is cluster.TableWarm.
+	Warm atomic.Bool
 }
 
 // resident is a table of rows, and all that lasts exactly as long.
@@ -136,9 +141,14 @@ func (r *resident) applyEntries(entries []commitlog.Entry, through clock.Timesta
 			if in.Err() != nil {
 				return false
 			}
+			hashes := r.hashes
 			for i := range commits {
-				if c := &commits[i]; r.Through() < c.Timestamp && c.Timestamp <= through {
-					if r.sampleWrites(c); !r.follow(c) {
+				c, own := &commits[i], hashes[:min(len(commits[i].Writes), smallTxn)]
+				if hashes = hashes[len(own):]; len(own) < len(c.Writes) {
+					own = nil
+				}
+				if r.Through() < c.Timestamp && c.Timestamp <= through {
+					if r.sampleWrites(c); !r.follow(c, own) {
 						return false
 					}
 				}
@@ -157,18 +167,19 @@ func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
 		if cap(c.Writes) > smallTxn {
 			c.Writes = nil
 		}
-		*c = commitlog.Commit{Writes: c.Writes}
 		if c.Fields(in); in.Err() != nil {
 			return nil
 		}
 		for i := range min(len(c.Writes), smallTxn) {
-			w := &c.Writes[i]
-			if hashes = append(hashes, w.Key.Hash()); w.Op == keys.Insert {
-				r.WarmFilter(w.Key)
-			}
+			hashes = append(hashes, c.Writes[i].Key.Hash())
 		}
 		if n++; n == len(r.commits) {
 			break
+		}
+	}
+	for i := range n { // A prefetch waits for its walk of the page tables, so those overlap only if they are close together.
+		for k := range min(len(r.commits[i].Writes), smallTxn) {
+			r.WarmInsert(&r.commits[i].Writes[k])
 		}
 	}
 	r.Warm(hashes)
@@ -189,6 +200,9 @@ func (th *thread) lookUp(key keys.Key, hash uint64) (value []byte, known bool) {
 	return value, known
 }
 
+// fetchedAtOnce is how many fetched rows have their cache misses taken together.
+const fetchedAtOnce = 64
+
 // keepFetched puts in the table rows that the stores had at a timestamp. The history has what was written while they were on their way.
 func (t *term) keepFetched(rows []recent.Row, at clock.Timestamp) {
 	r := t.rows
@@ -197,11 +211,22 @@ func (t *term) keepFetched(rows []recent.Row, at clock.Timestamp) {
 	}
 	r.Advance(t.last)
 	r.readAt = max(r.readAt, at)
-	for _, row := range rows {
-		if newer, written := t.history.Newer(row.Key, row.Key.Hash(), at); written {
-			r.FillNewest(row.Key, newer.Value, newer.Version)
-		} else if t.history.CoversKey(row.Key, at) {
-			r.FillNewest(row.Key, row.Value, at)
+	for some := range slices.Chunk(rows, fetchedAtOnce) {
+		var room [fetchedAtOnce]uint64
+		hashes := room[:len(some)]
+		for i := range some {
+			hashes[i] = some[i].Key.Hash()
+		}
+		t.history.Warm(hashes, at)
+		r.Warm(hashes)
+		for i, row := range some {
+			if at >= r.Horizon() && t.history.IsTrailing() {
+				r.Fill(row.Key, row.Value, at) // The table itself has all that was written since, so the history need not catch up.
+			} else if newer, written := t.history.Newer(row.Key, hashes[i], at); written {
+				r.FillNewest(row.Key, newer.Value, newer.Version)
+			} else if t.history.CoversKey(row.Key, at) {
+				r.FillNewest(row.Key, row.Value, at)
+			}
 		}
 	}
 	t.noteMisses(rows, 1)

@@ -23,7 +23,7 @@ type routine struct {
 	instances []*instance
 	// preparing says that slow work is being done for it on another goroutine. Meanwhile only its Program is called.
 	preparing bool
-	// weight is that of its heavier recent calls. Until one has committed it is high, so that no stretch turns out far too long.
+	// weight is that of its heavier recent calls. Until one has committed it is high, so that no round turns out far too long.
 	weight int
 	// light says that those were flat programs of up to lightWeight.
 	light bool
@@ -31,6 +31,8 @@ type routine struct {
 	rests, nextRest int
 	// waiting are the calls that have been set aside while it is being prepared.
 	waiting []call
+	// rehearseAt is when the keepers are due another of its calls.
+	rehearseAt time.Duration
 }
 
 // noteCommit counts a call's commit, and tells its routine.
@@ -38,8 +40,15 @@ func (t *term) noteCommit(c *call, commit *commitlog.Commit) {
 	if t.calls.typed++; c.flat {
 		t.calls.flat++
 	}
+	if c.fused {
+		t.calls.fused++
+	}
 	r := c.routine
+	if t.appended >= r.rehearseAt {
+		t.sendRehearsal(c)
+	}
 	r.nextRest, r.weight = 0, max(2*len(commit.Writes)-2, int(c.work/workPerWeight), r.weight*3/4, leastWeight)
+	t.ranges.done += r.weight
 	r.light = c.flat && r.weight <= lightWeight
 }
 
@@ -66,10 +75,10 @@ func (th *thread) instance(r *routine) *instance {
 	return *own
 }
 
-func (r *instance) keys(arguments []byte, want func(keys.Key)) {
+func (r *instance) keys(arguments []byte, l *keys.List) {
 	if !r.broken {
 		defer r.survive()
-		r.Keys(arguments, want)
+		r.Keys(arguments, l)
 	}
 }
 
@@ -107,12 +116,14 @@ type templates struct {
 }
 
 func (t *term) templatesOf(gateway *transport.Stream) *templates {
-	known := t.calls.callers[gateway]
-	if known == nil {
-		known = new(templates)
-		t.calls.callers[gateway] = known
+	s := &t.calls
+	if gateway != s.lastCaller {
+		if s.callers[gateway] == nil {
+			s.callers[gateway] = new(templates)
+		}
+		s.lastCaller, s.lastTemplates = gateway, s.callers[gateway]
 	}
-	return known
+	return s.lastTemplates
 }
 
 func (t *term) receiveTemplate(known *templates, in *wire.Codec) {
@@ -137,8 +148,8 @@ func (t *term) openRoutine(template []byte) *routine {
 	if s.bytes += len(template); s.byTemplate == nil || len(s.byTemplate) == maxTemplates || s.bytes > streamTemplateBytes {
 		s.byTemplate, s.bytes = map[string]*routine{}, len(template)
 	}
-	r := &routine{template: bytes.Clone(template), class: uint16(keys.Key(template).Hash()), instances: make([]*instance, len(t.threads)), weight: stretchWeight / maxBatch}
-	if t.threads[0].instance(r).broken {
+	r := &routine{template: bytes.Clone(template), class: uint16(keys.Key(template).Hash()), instances: make([]*instance, len(t.threads)), weight: roundWeight / maxBatch}
+	if t.own.instance(r).broken {
 		r = nil
 	}
 	s.byTemplate[string(template)] = r

@@ -266,13 +266,13 @@ func (t *term) sweepStages(now time.Duration) {
 }
 
 // follow shows a table of rows the next commit of a log. It reports false if that links pieces which the table has missed.
-func (r *resident) follow(c *commitlog.Commit) bool {
+func (r *resident) follow(c *commitlog.Commit, hashes []uint64) bool {
 	role := staged.RoleOf(c.Writes)
 	if role == staged.Stages {
 		r.stages.add(c, r.Table)
 		return true
 	}
-	if r.Apply(c.Writes, c.Timestamp); role == staged.Ordinary {
+	if r.ApplyHashed(c.Writes, hashes, c.Timestamp); role == staged.Ordinary {
 		return true
 	}
 	s := r.stages.find(idOf(c.Writes))
@@ -291,7 +291,7 @@ func (r *resident) follow(c *commitlog.Commit) bool {
 func (r *resident) link(link *staged.Link, s *stage) {
 	for _, id := range r.Link(link, &s.Keys, s.first) {
 		if p := r.passes[purpose{id, true}]; p != nil {
-			p.notBefore, p.spoiled = 0, true
+			p.spoil()
 		}
 	}
 }

@@ -20,8 +20,12 @@ import (
 
 func init() { transport.Register[Ahead](43, transport.Normal) }
 
-// maxAheadBytes bounds what a standby keeps. Whatever it drops is carried over later.
-const maxAheadBytes = 64 << 20
+const (
+	// maxAheadBytes bounds what a standby keeps. Whatever it drops is carried over later.
+	maxAheadBytes = 64 << 20
+	// A small write takes about usualWriteBytes of a log.
+	usualWriteBytes = 48
+)
 
 // Ahead has copies of requests that a gateway has submitted in an epoch. They count only if the receiver is
 // the lone adjudicator of the very next one, and the cut is not above Until.
@@ -34,7 +38,7 @@ type Ahead struct {
 	Round    uint64
 	// Calls are written by a CallEncoder of their own. They count as Carried.
 	Calls []byte
-	// Sent is where the gateway's frontier was when it submitted the first. A frontier trails by the time that answers take to get
+	// Sent is where the gateway's frontier was when it submitted the first, or would have been. A frontier trails by the time that answers take to get
 	// there. So of all gateways' requests, those with the lowest would keep their clients waiting longest, and they go first.
 	Sent clock.Timestamp
 	// AnswerKey is the gateway's. It is zero before format 12.
@@ -80,7 +84,7 @@ type legacy struct {
 	*commitlog.Tail
 	// history is nil if the entries are malformed.
 	history *conflict.History
-	known   map[requestID]struct{}
+	known   requestSet
 }
 
 // precedes reports whether it is that of an epoch. The council may have decided on another cut than this node proposed. l may be nil.
@@ -93,12 +97,29 @@ type inheritance struct {
 	// after is the timestamp above which it has all of that epoch's commits.
 	after clock.Timestamp
 	// known are the requests among those, and all that have been carried over since.
-	known map[requestID]struct{}
+	known requestSet
 }
 
 type requestID struct {
 	gateway cluster.Boot
 	id      uint64
+}
+
+// requestSet has a bit for each request. A gateway numbers its requests in order, so the set of a backlog stays in the processor's cache.
+type requestSet map[requestRun]uint64
+
+// requestRun names 64 requests of a gateway.
+type requestRun struct {
+	gateway cluster.Boot
+	number  uint64
+}
+
+// add reports whether the request is new.
+func (s requestSet) add(gateway cluster.Boot, id uint64) bool {
+	run, bit := requestRun{gateway, id / 64}, uint64(1)<<(id%64)
+	had := s[run]
+	s[run] = had | bit
+	return had&bit == 0
 }
 
 // learn begins a new epoch, as soon as all that its term begins with is there.
@@ -146,7 +167,12 @@ func (t *term) inherit(l *legacy) {
 }
 
 func readTail(tail *commitlog.Tail, now time.Duration) *legacy {
-	history, known := conflict.NewHistory(tail.After, now), map[requestID]struct{}{}
+	history, known := conflict.NewHistory(tail.After, now), requestSet{}
+	bytes := 0
+	for _, entry := range tail.Entries {
+		bytes += len(entry)
+	}
+	history.Reserve(bytes/usualWriteBytes, bytes)
 	var commits []commitlog.Commit
 	for _, entry := range tail.Entries {
 		var err error
@@ -158,7 +184,7 @@ func readTail(tail *commitlog.Tail, now time.Duration) *legacy {
 			if c.Timestamp > tail.Cut {
 				break
 			}
-			known[requestID{c.Origin, c.Request}] = struct{}{}
+			known.add(c.Origin, c.Request)
 			for _, w := range c.Writes {
 				history.Add(w, c.Timestamp)
 			}
@@ -229,11 +255,9 @@ func (t *term) admitCarried(gateway *transport.Stream, r *Request) {
 // carries reports whether to take in a request or a call of the last epoch, which can have committed there only above a timestamp.
 // It is not to if it has, or if it has come before [R6].
 func (t *term) carries(gateway *transport.Stream, request uint64, above clock.Timestamp) bool {
-	id := requestID{gateway.Peer().Boot, request}
-	if _, known := t.inherited.known[id]; known {
+	if !t.inherited.known.add(gateway.Peer().Boot, request) {
 		return false
 	}
-	t.inherited.known[id] = struct{}{}
 	if above < t.inherited.after {
 		// It may have committed before what is known here. Its gateway will have seen that by the cut.
 		write(gateway, verdictRecord, &Verdict{ID: request, Ruling: TooOld, Floor: t.epoch.Start})

@@ -1,84 +1,86 @@
 package adjudicator
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/adjudicator/order"
 	"tidewater/internal/adjudicator/reservation"
 	"tidewater/internal/adjudicator/rowtable"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/poison"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/base/shortcut"
+	"tidewater/internal/storage/store"
 )
 
-// A job whose attempts have been spoiled maxLosses times is left to the core, where nobody can get in its way.
-const maxLosses = 3
+const (
+	// A call whose attempts have lost maxLosses times is left to the core, where nobody can get in its way.
+	maxLosses = 3
+	// A thread orders up to maxPending light attempts at a time, since the order's memory must pass to its processor for that. But they
+	// are open to loss for longer. So after a loss it begins again with one, and takes one more for each winsPerPending.
+	maxPending, winsPerPending = 16, 8
+)
 
-// thread is all that one thread changes while it makes attempts. The first is the core's own, and is also used outside stretches.
+// thread is all that one thread changes while it runs calls. The first is the core's own, and is also used outside rounds.
 type thread struct {
 	// wideBytes is what it has taken of the window for wide results since the last flushWide.
 	wideBytes int
 	t         *term
 	number    int
-	// busy is the time that it has worked in stretches. hits has yet to be added to the counters.
+	// busy is the time that it has worked in rounds. hits has yet to be added to the counters.
 	busy   time.Duration
 	hits   uint64
 	sample sample
 	cursor rowtable.Cursor
-	// meters has one for each class of requests that it has run again.
-	meters map[uint16]*costMeter
 	// cold says that a call of its batch has missed. The others' listed keys are then looked up first, which costs less than a run in vain.
 	cold bool
-	// rowCopies has the rows that reruns took from the table lately. Its memory is never used again.
-	rowCopies recent.Arena
 
 	// These are reused from one attempt, or batch, to the next.
-	listed      keyList
-	hashes      []uint64
-	callSource  *callSource
-	source      source
-	deltaValues []byte
-	deltaWrites []keys.Write
+	listed     keys.List
+	waves      [2]keys.List
+	hashes     []uint64
+	callSource *callSource
 
 	share
 	_ cacheLine
 }
 
-// share is a thread's part in a stretch.
+// share is a thread's part in a round.
 type share struct {
-	inStretch bool
-	overlay   overlay
-	// group has the jobs that it has taken, the first of which has had so many losses.
-	group  []int32
-	losses int
-	// ready is the attempt that is about to be stamped above floor, or nil. effects are that attempt's.
-	ready   *decided
-	floor   clock.Timestamp
-	effects []effect
-	// spent is as in a budget. attempted is the weight of its attempts, and done that of those which were not in vain.
-	spent           time.Duration
-	attempted, done int
-	// The core calls deferred while the term is still as the threads saw it, and left once that has the stretch's commits.
+	inRound bool
+	overlay overlay
+	// group has the calls that it has taken and has yet to run, and lost those that it is to run again first.
+	group, lost []int32
+	// pending are the attempts that have yet to be ordered, and firsts the hashes of their first keys. due says that no more are to join them.
+	pending []*order.Attempt
+	firsts  []uint64
+	due     bool
+	// wins counts its commits since its last loss.
+	wins int
+	// sums has the values that deltas have made.
+	sums []byte
+	// spent is as in a budget.
+	spent time.Duration
+	// The core calls deferred while the term is still as the threads saw it, and left once that has the round's commits.
 	deferred, left []func()
-
-	// These have the memory of its commits.
-	commits []decided
-	writes  []keys.Write
-	copies  recent.Arena
+	// lacking are left to the core too, which has them wait for rows.
+	lacking []*call
 }
 
-func (th *thread) beginStretch() {
-	th.inStretch, th.cold, th.attempted, th.done = true, false, 0, 0
-	th.commits, th.writes = th.commits[:0], th.writes[:0]
-	th.copies.Reuse()
-	th.overlay.reset(th.t.last)
+func (th *thread) beginRound() {
+	th.inRound, th.cold, th.sums = true, false, poison.Reuse(th.sums)
+	th.listed.Reset()
+	th.overlay.view.Reset(&th.t.round.order)
 }
 
-func (th *thread) endStretch() {
-	th.inStretch, th.spent = false, 0
+func (th *thread) endRound() {
+	if th.inRound, th.spent = false, 0; len(th.sums) > 0 {
+		th.t.Counters.Summed.Add(1)
+	}
 	for _, change := range th.deferred {
 		change()
 	}
@@ -87,7 +89,7 @@ func (th *thread) endStretch() {
 
 // change makes a change to the term, or if that is frozen has it made after the threads have ended.
 func (th *thread) change(do func()) {
-	if th.inStretch {
+	if th.inRound {
 		th.deferred = append(th.deferred, do)
 	} else {
 		do()
@@ -96,243 +98,196 @@ func (th *thread) change(do func()) {
 
 // last returns the timestamp of the newest state that the thread reads.
 func (th *thread) last() clock.Timestamp {
-	if th.inStretch {
-		return th.overlay.last
+	if th.inRound {
+		return th.overlay.view.AsOf
 	}
 	return th.t.last
 }
 
 // taken is that of the wait queue, whose filters are for one thread at a time.
 func (th *thread) taken(by reservation.Client, l *lock.Lock) bool {
-	o := &th.t.stretch.order
-	o.lock()
-	defer o.mu.Unlock()
+	th.t.round.lock()
+	defer th.t.round.ordering.Unlock()
 	return th.t.queue.Taken(by, l)
 }
 
-// step is one of the second phase. An attempt and its commit are two steps, so that the simulator can put others' between them.
-func (th *thread) step() bool {
-	s := &th.t.stretch
-	switch {
-	case th.ready != nil:
-		th.commit()
-	case len(th.group) > 0:
-		th.attempted += s.weights[th.group[0]]
-		if j := s.jobs[th.group[0]]; j.call != nil {
-			th.attemptCall(j.call)
-		} else {
-			th.attemptRequest(j.txn)
+// lock tries for a few microseconds before it sleeps, since the lock is held for far less time than it takes to wake a thread.
+func (r *round) lock() {
+	const tries = 1 << 14
+	for range tries {
+		if r.ordering.TryLock() {
+			return
 		}
+	}
+	r.ordering.Lock()
+}
+
+// step is one of a round's runs, or the ordering of some. The simulator puts other threads' steps between them.
+func (th *thread) step() bool {
+	switch {
+	case len(th.pending) > 0 && (th.due || len(th.group) == 0 || th.meetsPending(th.group[0])):
+		th.orderPending()
+	case len(th.lost) > 0:
+		th.attempt(takeFirst(&th.lost))
+		th.due = true
+	case len(th.group) > 0:
+		th.attempt(th.group[0])
+		th.group = th.group[1:]
 	default:
-		if th.group = s.nextGroup(th.number); th.group == nil {
+		if th.group = th.t.round.nextGroup(th.number); th.group == nil {
 			return false
 		}
 		th.warmGroup()
-		s.order.lock()
-		th.overlay.see(&s.order)
-		s.order.mu.Unlock()
 	}
 	return true
 }
 
 func (th *thread) warmGroup() {
-	t, oldest := th.t, th.t.last
-	th.hashes = th.hashes[:0]
-	for _, i := range th.group {
-		if j := t.stretch.jobs[i]; j.call != nil {
-			th.hashes = append(th.hashes, j.call.hashes...)
-		} else {
-			th.hashes, oldest = j.txn.appendWritten(th.hashes), min(oldest, j.txn.checked)
-		}
-	}
-	if t.rows.Warm(th.hashes); oldest < t.last {
-		t.history.Warm(th.hashes, oldest)
+	t, group := th.t, &th.waves[len(th.waves)-1]
+	group.Reset()
+	for _, i := range th.group { // Other threads have decoded and listed them.
+		prefetch.Slice(t.round.calls[i : i+1])
 	}
 	for _, i := range th.group {
-		if c := t.stretch.jobs[i].call; c != nil {
-			t.warmFilters(c.listed)
+		c := &t.round.calls[i]
+		prefetch.Slice(c.Arguments)
+		prefetch.Slice(c.listed)
+		prefetch.Slice(c.hashes)
+		prefetch.Slice(c.leads)
+	}
+	for _, i := range th.group {
+		c := &t.round.calls[i]
+		for _, key := range c.listed {
+			prefetch.Slice(key)
 		}
+		group.Keys, group.Hashes, group.Leads = append(group.Keys, c.listed...), append(group.Hashes, c.hashes...), append(group.Leads, c.leads...)
 	}
-}
-
-// next ends the thread's work on a job, which may have been of use.
-func (th *thread) next(useful bool) {
-	if useful {
-		th.done += th.t.stretch.weights[th.group[0]]
+	for i, key := range group.Keys {
+		th.overlay.view.Warm(key, group.Hashes[i])
 	}
-	th.group, th.losses = th.group[1:], 0
+	th.warm(group)
 }
 
-// nextUnfinished ends the thread's work on a job that must wait. To postpone one takes no time, and is no gain of the stretch.
-func (th *thread) nextUnfinished(postponed bool) {
-	if postponed {
-		th.attempted -= th.t.stretch.weights[th.group[0]]
+// meetsPending reports whether a call begins with the same key as an attempt whose writes it would not see.
+func (th *thread) meetsPending(number int32) bool {
+	hashes := th.t.round.calls[number].hashes
+	return len(hashes) > 0 && slices.Contains(th.firsts, hashes[0])
+}
+
+func (th *thread) attempt(number int32) {
+	t, v := th.t, &th.overlay.view
+	c, weight := &t.round.calls[number], int(t.round.places[number].weight)
+	if !c.isFit() {
+		th.leave(c)
+		return
 	}
-	th.next(!postponed)
-}
-
-// leave has the core begin anew with a job.
-func (th *thread) leave(j job) {
-	t := th.t
-	th.left = append(th.left, func() {
-		if j.call != nil {
-			t.runCall(j.call)
-		} else {
-			t.decide(j.txn)
-		}
-	})
-	th.next(false)
-}
-
-// lose follows an attempt in vain, after which the thread makes another, or gives the job up.
-// A costly call is given up at once: the cheap ones that have spoiled it would do so again.
-func (th *thread) lose(j job) {
-	if th.losses++; th.losses == maxLosses || j.call != nil && j.call.work >= cheapWork {
-		th.leave(j)
+	if len(th.pending) == 0 {
+		v.CatchUp()
+		th.due = false
 	}
-}
-
-func (th *thread) attemptCall(c *call) {
+	v.MayCatchUp = weight > lightWeight || t.Threads.Run == nil && t.env.Rand().IntN(2) == 0
 	s := th.callSource.begin(th, c)
 	result, outcome := th.tryCall(c, th.overlay.begin(s))
-	if outcome == callFinished {
-		th.propose(job{call: c}, c.commit(result), result.Locked, s.floor)
-		return
-	}
-	th.callSource = new(callSource) // The old one has what the call missed.
-	th.left = append(th.left, func() { th.t.divert(c, s, outcome) })
-	th.nextUnfinished(outcome == callPostponed)
-}
-
-// attemptRequest is advance, for a request that nothing has stopped so far.
-func (th *thread) attemptRequest(x *txn) {
-	t, j := th.t, job{txn: x}
-	x.thread = th
-	defer func() { x.thread = t.threads[0] }()
-	if t.expand(x); !t.check(x) || x.hopeless() != 0 || x.keepsChanging(x.changed) {
-		th.leave(j)
-		return
-	}
-	if x.attempt != aborted && !th.checkInStretch(x) {
-		th.leave(j)
-		return
-	}
-	writes := x.writes
-	if x.attempt == commutes {
-		writes = t.withDeltas(x)
-	}
-	if x.attempt != aborted {
-		th.propose(j, x.commit(writes, nil), x.locked, x.floor)
-		return
-	}
-	s := th.source.begin(x)
-	result := th.rerun(th.overlay.begin(s))
-	switch s.unsure = t.expand(x) || s.unsure; {
-	case s.triedLock && !t.locksKnown, s.Missed() && x.keepsChanging(th.overlay.reads.overlaid):
-		th.leave(j)
-	case result.Ending != Finished || s.lost || s.Missed():
-		kept, ended := *s, Result{Ending: result.Ending, Client: result.Client, Prepare: result.Prepare}
-		th.left = append(th.left, func() {
-			t.concludeRerun(&kept, &ended)
-			t.decide(x)
-		})
-		th.nextUnfinished(result.Ending == OutOfWork)
-	case s.unsure:
-		th.lose(j)
-	case !th.affordsRerun(x, &result):
-		th.leave(j)
+	switch {
+	case outcome == callLacks:
+		th.lacking = append(th.lacking, c)
+	case outcome != callFinished:
+		th.callSource = new(callSource) // The old one has what the call missed.
+		th.left = append(th.left, func() { t.divert(c, s, outcome) })
+	case needsTheCore(result):
+		th.leave(c)
 	default:
-		th.propose(j, x.commit(result.Writes, result.Answer), result.Locked, x.floor)
+		deltas := result.Deltas
+		if !t.board.Shortcuts.Allows(shortcut.Deltas) {
+			deltas = nil
+		}
+		a := v.End(c.commit(result), result.Hashes, result.Locked, deltas)
+		a.Call, a.Floor = number, s.floor
+		t.label(&a.Commit)
+		if th.pending = append(th.pending, a); len(c.hashes) > 0 {
+			th.firsts = append(th.firsts, c.hashes[0])
+		}
+		th.due = weight > lightWeight || len(th.pending) >= min(1+th.wins/winsPerPending, maxPending)
+		if t.Threads.Run == nil {
+			th.due = t.env.Rand().IntN(2) == 0
+		}
 	}
 }
 
-// checkInStretch brings a request's first attempt up to date with the commits that the thread has seen. It reports false if only the core can tell.
-func (th *thread) checkInStretch(x *txn) bool {
-	v := th.overlay.begin(nil)
-	for i := range x.items {
-		item := &x.items[i]
-		if item.unchecked {
-			continue
-		}
-		v.reads.add(item.hash)
-		for e := range v.versions(item.key, item.hash) {
-			row := e.row()
-			if row.Version > item.version && row.Value != nil {
-				row.Value = th.rowCopies.Copy(row.Value) // The request may outlast the stretch.
-			}
-			if x.update(item, row); item.used.Meets(row.Changed) {
-				break
-			}
-		}
-	}
-	for i := 0; i < len(x.spans) && x.attempt != aborted; i++ {
-		if len(v.readSpan(x.spans[i].Span)) > 0 {
-			return false
-		}
-	}
-	v.reads.clock = x.drewAt != 0
-	return x.attempt == aborted || !v.reads.clock || !slices.ContainsFunc(v.seen, func(e effect) bool { return e.write == nil })
+// needsTheCore reports whether a run has locked a span, or written the schema, which the other threads take as given [R9].
+func needsTheCore(result *Result) bool {
+	return slices.ContainsFunc(result.Writes, func(w keys.Write) bool { return w.Key.Table() == keys.SchemaTable }) ||
+		slices.ContainsFunc(result.Locked, func(l lock.Lock) bool { return l.Key == nil })
 }
 
-// propose readies the commit of an attempt, with copies of all that the thread's next attempt would overwrite.
-func (th *thread) propose(j job, c commitlog.Commit, locked []lock.Lock, floor clock.Timestamp) {
-	first := len(th.writes)
-	for _, w := range c.Writes {
-		if w.Key.Table() == keys.SchemaTable {
-			th.leave(j) // The other threads take the schema as given [R9].
-			return
+// leave has the core begin anew with a call.
+func (th *thread) leave(c *call) { th.left = append(th.left, func() { th.t.runCall(c) }) }
+
+// orderPending commits the pending attempts that still hold, and that nothing is in the way of.
+func (th *thread) orderPending() {
+	t, r := th.t, &th.t.round
+	now := t.board.Clock.Now()
+	r.lock()
+	for _, a := range th.pending {
+		c := &r.calls[a.Call]
+		switch {
+		case !r.order.Holds(a, t.reruns.ApplyDelta, &th.sums):
+			th.lose(a.Call)
+		case t.mustYield(c.client(), a.Writes, a.Locked):
+			th.leave(c)
+		default:
+			t.stampAfter(&a.Commit, max(r.order.Last(), a.Floor), now)
+			r.order.Add(a)
+			th.wins++
 		}
-		if w.Key = th.copies.Copy(w.Key); w.Value != nil {
-			w.Value = th.copies.Copy(w.Value)
-		}
-		th.writes = append(th.writes, w)
 	}
-	if c.Writes = th.writes[first:]; c.Answer != nil {
-		c.Answer = th.copies.Copy(c.Answer)
-	}
-	if locked = slices.Clone(locked); j.txn != nil {
-		locked = append(locked, j.txn.tried...)
-	}
-	for i := range locked {
-		locked[i].Key = bytes.Clone(locked[i].Key)
-	}
-	if th.t.label(&c); th.overlay.reads.clock && c.Reruns > 0 && !c.Commuted {
-		c.Start = th.overlay.last // Commits that it has not seen may have read a later time.
-	}
-	th.commits = append(th.commits, decided{c, locked, j})
-	th.ready, th.floor = &th.commits[len(th.commits)-1], max(floor, th.t.board.Clock.Now())
-	th.effects = appendEffects(th.effects[:0], th.ready)
-	for i := range th.effects {
-		th.overlay.reads.add(th.effects[i].hash) // A write says what it has changed, and a lock whom it follows.
+	r.ordering.Unlock()
+	th.pending, th.firsts = th.pending[:0], th.firsts[:0]
+}
+
+// lose follows an attempt in vain. A costly call is given up at once: the cheap ones that have spoiled it would do so again.
+func (th *thread) lose(number int32) {
+	c, p := &th.t.round.calls[number], &th.t.round.places[number]
+	th.t.Counters.Spoiled.Add(1)
+	if th.wins, p.losses = 0, p.losses+1; p.losses == maxLosses || c.work >= cheapWork {
+		th.leave(c)
+	} else {
+		th.lost = append(th.lost, number)
 	}
 }
 
-// commit puts the attempt that is ready in the order, if it still holds and nothing is in its way.
-func (th *thread) commit() {
-	t, o, v, d := th.t, &th.t.stretch.order, &th.overlay, th.ready
-	o.lock()
-	spoiled := v.reads.spoiledBy(o.effects[len(v.seen):])
-	yields := !spoiled && t.mustYield(d.job, d.Writes, d.locked)
-	if !spoiled && !yields {
-		o.last = stampCommit(&d.Commit, t.leaveRoom(&d.Commit, max(o.last, th.floor)), t.log)
-		o.commits, o.effects = append(o.commits, d), append(o.effects, th.effects...)
-	}
-	v.see(o)
-	o.mu.Unlock()
-	switch th.ready = nil; {
-	case spoiled:
-		t.Counters.Spoiled.Add(1)
-		th.lose(d.job)
-	case yields:
-		th.leave(d.job)
-	default:
-		th.next(true)
-	}
+// overlay is the Source of a thread's runs in a round.
+type overlay struct {
+	// The callSource has the state from before the round.
+	*callSource
+	view order.View
 }
 
-func (j job) client() reservation.Client {
-	if j.call != nil {
-		return j.call.client()
+func (o *overlay) begin(before *callSource) *overlay {
+	o.callSource = before
+	o.view.Begin()
+	return o
+}
+
+// These implement Source. A round's writes are copied, so its reads need not be.
+func (o *overlay) Find(key keys.Key, hash uint64) []byte { return o.view.Find(key, hash, o.callSource) }
+func (o *overlay) Get(key keys.Key) []byte               { return o.Find(key, key.Hash()) }
+func (o *overlay) Peek(key keys.Key) []byte              { return o.Get(key) }
+
+// Scan implements Source.
+func (o *overlay) Scan(q *store.Scan, filter []byte) store.Page {
+	page, covered := o.callSource.Scan(q, filter), q.Span
+	if page.More {
+		covered, _ = q.Split(page.Edge)
 	}
-	return j.txn.client
+	if newer := o.view.Scan(covered); len(newer) > 0 {
+		page.Rows = slices.DeleteFunc(q.Overlay(page.Rows, q.Sort(newer)), func(row recent.Row) bool { return row.Value == nil })
+	}
+	return page
+}
+
+// Clock implements Source.
+func (o *overlay) Clock(began int64) int64 {
+	o.view.ReadClock()
+	return o.callSource.Clock(began)
 }

@@ -97,14 +97,18 @@ func (t *term) setValve(v Valve, now time.Duration) {
 	t.Counters.Cold.Store(v == Cold)
 }
 
-// busyMeter has the time that the core has worked since a moment.
-type busyMeter struct{ since, busy time.Duration }
+// busyMeter has the time that the core has worked since a moment, and how much of that went on loading rows.
+type busyMeter struct {
+	since, busy, loading time.Duration
+	// share is the part of the period before then that a term's other work took.
+	share float64
+}
 
 // noteBusy counts the time since the thread took up some work.
 func (t *term) noteBusy(since time.Duration) {
 	m, now := &t.work, t.env.Now()
 	if m.busy += now - since; now >= m.since+busyEvery && t.valve.told != Shut && t.term == t {
 		t.reviewRanges(now, now-m.since, m.busy)
-		*m = busyMeter{since: now}
+		*m = busyMeter{since: now, share: float64(m.busy-m.loading) / float64(now-m.since)}
 	}
 }

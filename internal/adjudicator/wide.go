@@ -63,14 +63,6 @@ func (th *thread) affordsCall(r *Result) bool {
 	return !IsLargeAnswer(r.Answer, written) && th.takeRoom(r.wideBytes(written, nil))
 }
 
-// affordsRerun is the same for a request.
-func (th *thread) affordsRerun(x *txn, r *Result) bool {
-	if x.wasCall {
-		return th.affordsCall(r)
-	}
-	return th.takeRoom(r.wideBytes(writtenBytes(r.Writes), x.writes))
-}
-
 // takeRoom takes from the thread's share of what is free. It changes nothing but the thread.
 func (th *thread) takeRoom(size int) bool {
 	if size == 0 {

@@ -47,6 +47,9 @@ func (d *failureDetector) hearBeat(from cluster.Process, now time.Duration) {
 	if from == b.silenced {
 		if gap := now - b.silencedAt; gap < falseAlarm {
 			b.late[theAdjudicator].note(gap-beatEvery, now)
+			if len(d.home) > 0 && d.home[0] != from {
+				d.env.Logger().Info("the adjudicator that was given up had only stalled", "peer", from.Node, "for", gap.Round(time.Millisecond))
+			}
 		}
 		b.silenced = cluster.Process{}
 	}

@@ -347,6 +347,12 @@ func (c *Control) runCouncil(now time.Duration) {
 	}
 	for c.council == s && !c.identity.refused && !s.saving && s.raft.HasReady() {
 		ready := s.raft.Ready()
+		unsent := ready.Messages
+		if c.placement.isLoaded(now) && c.leadsOnDisk() {
+			// A save now takes up to 20 ms. It decides nothing before its own copy of an entry is saved, so the others may save theirs meanwhile.
+			c.sendCouncil(unsent)
+			unsent = nil
+		}
 		if !raft.IsEmptyHardState(ready.HardState) {
 			s.state.term, s.state.vote = ready.Term, ready.Vote
 		}
@@ -356,14 +362,21 @@ func (c *Control) runCouncil(now time.Duration) {
 			s.state.entries = slices.Concat(kept, ready.Entries)
 		}
 		if s.saving = ready.MustSync; s.saving {
-			c.save(s.state, func() { c.finishReady(s, ready) })
+			c.save(s.state, func() { c.finishReady(s, ready, unsent) })
 		} else {
-			c.finishReady(s, ready)
+			c.finishReady(s, ready, unsent)
 		}
 	}
 }
 
-func (c *Control) finishReady(s *council, ready raft.Ready) {
+// leadsOnDisk reports whether this member leads in a term that it has saved, and can expect to save more soon. The others
+// would wait in vain for one that has proposed and then cannot decide.
+func (c *Control) leadsOnDisk() bool {
+	s := c.council
+	return s.leads() && s.raft.BasicStatus().Term == s.state.term && !c.saves.writing && !c.probe.slow
+}
+
+func (c *Control) finishReady(s *council, ready raft.Ready, unsent []raftpb.Message) {
 	s.saving = false
 	if c.council != s {
 		return
@@ -373,7 +386,7 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 			s.voteRequests = append(s.voteRequests, m)
 		}
 	}
-	c.sendCouncil(ready.Messages)
+	c.sendCouncil(unsent)
 	for _, entry := range ready.CommittedEntries {
 		if next := c.proposal(entry); next != nil {
 			c.announce(next)

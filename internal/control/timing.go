@@ -9,9 +9,9 @@ const (
 	// The adjudicator is taken for lost after gapFactor times the longest gap that is expected between its beats, and leastSilence at least.
 	// A false alarm costs about a round trip, so to wait for longer than mostSilence cannot pay.
 	leastSilence, mostSilence, gapFactor = 3 * beatEvery, 12 * beatEvery, 2
-	// Under a heavy load, busy cores and full queues make gaps of over 50 ms without warning, and a false alarm also leaves a backlog
-	// and a cold standby. So the least is then loadedSilence, and mostSilence for the backlogTime after a hand-off.
-	loadedSilence, backlogTime = 6 * beatEvery, 5 * time.Second
+	// Under a heavy load, busy cores and full queues make gaps of over 50 ms without warning, and a false alarm also leaves a backlog.
+	// So the least is then loadedSilence, and mostSilence for the backlogTime after a hand-off, by when clients must be on target again.
+	loadedSilence, backlogTime = 6 * beatEvery, 2 * time.Second
 	// A home of several machines is taken for lost likewise, once none of them has been heard for a time within these bounds.
 	leastSiteSilence, siteSilence = 3 * farBeatEvery, 2*pingEvery + pingEvery/2
 	// A delay is expected again for freshPeriods, or for as long as recurringPeriods of the last delayPeriods have had one like it.

@@ -57,7 +57,7 @@ func (b *Buffer) Put(op keys.Op, key keys.Key, value []byte) {
 	if op == keys.Delete {
 		value = nil
 	}
-	if op = netOp(r.op, op); op == 0 {
+	if op = NetOp(r.op, op); op == 0 {
 		// Nothing is left to write, but the attempt has relied on the key being free.
 		r.fetched = true
 		r.noteRead(Guard, nil)
@@ -69,8 +69,8 @@ func (b *Buffer) Put(op keys.Op, key keys.Key, value []byte) {
 	}
 }
 
-// netOp returns the effect of two writes of a key, of which the first may be none.
-func netOp(first, second keys.Op) keys.Op {
+// NetOp returns the effect of two writes of a key, of which the first may be none.
+func NetOp(first, second keys.Op) keys.Op {
 	switch {
 	case first == keys.Insert && second == keys.Delete:
 		return 0

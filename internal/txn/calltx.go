@@ -95,8 +95,20 @@ func (c *CallTx) Write(op keys.Op, key keys.Key, value []byte) error {
 
 // Result ends the attempt, given what a Rerun returns. It lasts until the next Begin.
 func (c *CallTx) Result(answer []byte, err error) *adjudicator.Result {
+	deltas := c.result.Deltas[:0]
 	c.accepted.conclude(&c.result, answer, err)
+	for i := range c.result.Writes {
+		if at := c.find(c.result.Writes[i].Key); at >= 0 && c.rows[at].onlyAddedTo() {
+			deltas = append(deltas, adjudicator.Delta{Write: i, Code: c.rows[at].delta})
+		}
+	}
+	c.result.Deltas = deltas
 	return &c.result
+}
+
+// onlyAddedTo is for a row of a CallTx, whose read counts as a use only if it locked the row.
+func (r *row) onlyAddedTo() bool {
+	return r.delta != nil && r.op == keys.Update && (r.read && r.uses == 2 || !r.read && r.uses == 1)
 }
 
 // Rely implements Tx. A call has the newest definitions.
@@ -111,6 +123,7 @@ func (c *CallTx) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command)
 		return c.attempt.GetColumns(key, mode, use, asOf)
 	}
 	if i := c.find(key); i >= 0 {
+		c.rows[i].uses++
 		if value, own := c.valueAsOf(&c.rows[i], asOf); own {
 			return value, nil
 		} else if c.rows[i].fetched {

@@ -57,6 +57,9 @@ type flatRow struct {
 	lock    strength
 	// known says that value has been looked up or written.
 	known, touched bool
+	// uses counts its reads and writes, and delta is as in Commutative.
+	uses  int32
+	delta []byte
 }
 
 // flatWrite is what Updated and Remark need to know of the Write before them.
@@ -83,12 +86,15 @@ func (t *FlatTx) Result(answer []byte, err error) *adjudicator.Result {
 	}
 	r := &t.result
 	r.Flat, r.Ending, r.Work, r.Answer, r.Prepare = true, adjudicator.Finished, time.Duration(min(t.steps, t.allowed))*StepWork, answer, nil
-	if r.Writes, r.Hashes, r.Locked = r.Writes[:0], r.Hashes[:0], r.Locked[:0]; err != nil {
+	if r.Writes, r.Hashes, r.Locked, r.Deltas = r.Writes[:0], r.Hashes[:0], r.Locked[:0], r.Deltas[:0]; err != nil {
 		r.Ending, r.Prepare = endingOf(err)
 		return r
 	}
 	for _, i := range t.touched {
 		row := &t.rows[i]
+		if row.delta != nil && row.uses == 2 && row.op == keys.Update {
+			r.Deltas = append(r.Deltas, adjudicator.Delta{Write: len(r.Writes), Code: row.delta})
+		}
 		if row.op != 0 {
 			r.Writes, r.Hashes = append(r.Writes, keys.Write{Op: row.op, Key: row.key, Value: row.value, Changed: row.wrote}), append(r.Hashes, t.hashes[i])
 		}
@@ -157,7 +163,7 @@ func (t *FlatTx) GetColumns(key keys.Key, mode ReadMode, _ *Use, asOf Command) (
 	if r == nil || !asOf.sees(r.written) {
 		return nil, t.giveUp()
 	}
-	if !r.known {
+	if r.uses++; !r.known {
 		r.value, r.known = t.source.Find(r.key, t.hashes[t.latest]), true
 	}
 	if t.steps += stepsPerGet; mode != Plain && mode.Locks() {
@@ -228,7 +234,8 @@ func (t *FlatTx) Write(op keys.Op, key keys.Key, value []byte) error {
 	if r.value = nil; op != keys.Delete {
 		r.value = t.copies.Copy(value)
 	}
-	r.op, r.wrote, r.written, r.known = netOp(r.op, op), keys.Whole, t.stamp(), true
+	r.op, r.wrote, r.written, r.known = NetOp(r.op, op), keys.Whole, t.stamp(), true
+	r.uses++
 	t.touch(r)
 	return t.err
 }
@@ -246,6 +253,9 @@ func (t *FlatTx) WriteCounter(op keys.Op, key keys.Key, value []byte) error {
 func (t *FlatTx) Updated(changed keys.ColumnMask) {
 	t.rows[t.lastWrite.row].wrote = t.lastWrite.before.Union(changed)
 }
+
+// Commutative implements Tx.
+func (t *FlatTx) Commutative(_ keys.Key, delta []byte) { t.rows[t.lastWrite.row].delta = delta }
 
 // Remark implements Tx. It lists the row of a published table after all that were written before it. It gives up on a row's second write.
 func (t *FlatTx) Remark([]byte) (repeats bool) {
@@ -288,20 +298,19 @@ func (t *FlatTx) Step(n int) error {
 }
 
 // These implement Tx and Scout, as a CallTx does.
-func (t *FlatTx) Missed() bool               { return t.source.Missed() }
-func (t *FlatTx) Clock(began int64) int64    { return t.source.Clock(began) }
-func (t *FlatTx) Pending() any               { return t.pending }
-func (t *FlatTx) SetPending(pending any)     { t.pending = pending }
-func (*FlatTx) Savepoint() Savepoint         { return 0 }
-func (*FlatTx) MayCount() bool               { return true }
-func (*FlatTx) Snapshot() clock.Timestamp    { return 0 }
-func (*FlatTx) NeedLocks() error             { return nil }
-func (*FlatTx) Prefetches() bool             { return false }
-func (*FlatTx) Prefetch([]keys.Key) error    { return nil }
-func (*FlatTx) Commutative(keys.Key, []byte) {}
-func (*FlatTx) Rely([]keys.Definition)       {}
-func (*FlatTx) Surveyor() Surveyor           { return nil }
-func (*FlatTx) Resources() Resources         { return nil }
+func (t *FlatTx) Missed() bool            { return t.source.Missed() }
+func (t *FlatTx) Clock(began int64) int64 { return t.source.Clock(began) }
+func (t *FlatTx) Pending() any            { return t.pending }
+func (t *FlatTx) SetPending(pending any)  { t.pending = pending }
+func (*FlatTx) Savepoint() Savepoint      { return 0 }
+func (*FlatTx) MayCount() bool            { return true }
+func (*FlatTx) Snapshot() clock.Timestamp { return 0 }
+func (*FlatTx) NeedLocks() error          { return nil }
+func (*FlatTx) Prefetches() bool          { return false }
+func (*FlatTx) Prefetch([]keys.Key) error { return nil }
+func (*FlatTx) Rely([]keys.Definition)    {}
+func (*FlatTx) Surveyor() Surveyor        { return nil }
+func (*FlatTx) Resources() Resources      { return nil }
 
 // These implement Tx, by giving up.
 func (t *FlatTx) RollbackTo(Savepoint)                                 { t.err = errNotFlat }

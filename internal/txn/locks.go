@@ -350,6 +350,14 @@ func (st strength) outlasts(op keys.Op) bool {
 	return st != unlocked && op != keys.Delete
 }
 
+// AppendLock appends the lock of a read in this mode, unless the row's net write, if it has one, says as much.
+func (m ReadMode) AppendLock(locks []lock.Lock, key keys.Key, op keys.Op) []lock.Lock {
+	if st := m.strength(); st.outlasts(op) {
+		return append(locks, st.on(key))
+	}
+	return locks
+}
+
 func (s *session) lockTimeoutError() error {
 	return &pgerr.Error{
 		Code:    pgerr.LockNotAvailable,

@@ -173,7 +173,7 @@ func (a *attempt) spill(op keys.Op, key keys.Key, value []byte) error {
 	}
 	a.count(&was, -1)
 	a.used = true
-	return a.addToLog(keys.Write{Op: netOp(was.Op, op), Key: key, Value: value})
+	return a.addToLog(keys.Write{Op: NetOp(was.Op, op), Key: key, Value: value})
 }
 
 func (a *attempt) addToLog(w keys.Write) error {

@@ -75,10 +75,10 @@ func (r *routine) split(arguments []byte) (name keys.Key, rest []byte, ok bool) 
 }
 
 // Keys implements adjudicator.Routine.
-func (r *routine) Keys(arguments []byte, want func(keys.Key)) {
+func (r *routine) Keys(arguments []byte, l *keys.List) {
 	if name, rest, ok := r.split(arguments); ok {
-		if r.sql.Keys(rest, want); name != nil {
-			want(name)
+		if r.sql.Keys(rest, l); name != nil {
+			l.Add(name, nil)
 		}
 	}
 }

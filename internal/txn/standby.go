@@ -125,7 +125,8 @@ func (g *Gateway) copyAhead(pending []*submitCall, round uint64) *adjudicator.Ah
 		} else {
 			call.Request.Fields(&out)
 		}
-		call.aheadUntil, m.Sent = m.Until, cmp.Or(m.Sent, call.Checked)
+		// The frontier has stood still, and further back at some sites than at others. All of their requests would otherwise go first.
+		call.aheadUntil, m.Sent = m.Until, cmp.Or(m.Sent, call.Checked.Add(max(call.submitted-g.advanced, 0)))
 	}
 	m.Requests, m.Calls = out.Buffer(), calls.Buffer()
 	return m

@@ -25,8 +25,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A draw neither waits for nor sees the `setval` of a message that has read rows](draw-passes-a-setval-that-rests-on-rows.md) |
 | promise | [A dropped sequence leaves its counter's row for ever](dropped-sequence-leaves-its-counter.md) |
-| promise | [A fail-over waits for a site that catches up over a narrow link](fail-over-waits-for-a-copy.md) |
-| promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A large commit whose node stalls gets its error after more than 10 s](large-commit-that-stalls-is-answered-late.md) |
 | promise | [Where processors are the limit, an overload keeps a queue of 250 ms, and a small pool is never refused](lenient-window-keeps-a-queue.md) |
@@ -771,10 +769,12 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node lost its roles for being slow, although its neighbours were nearly as slow](equally-busy-node-is-taken-for-a-straggler.md) |
 | promise | [`IDENTIFY_SYSTEM` gave every cluster the same id](every-cluster-has-one-system-id.md) |
 | promise | [Names and tombstones expired more slowly than they came](expiry-falls-behind.md) |
+| promise | [A fail-over waits for a site that catches up over a narrow link](fail-over-waits-for-a-copy.md) |
 | promise | [A transaction that failed to begin kept its memory and its scratch file](failed-begin-keeps-its-scratch-file.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
 | promise | [Any role could raise a false alarm that emptied the tables of rows](false-alarm-empties-the-tables-of-rows.md) |
+| promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
 | promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
 | promise | [A one-message transaction that fetched an enum got 40001](fetch-of-an-enum-opens-its-transaction.md) |
@@ -787,6 +787,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A pool's first transactions give way to its own logins](first-transactions-give-way-to-logins.md) |
 | promise | [A statement with a `Flush` before its `Sync` got 40001 at some sizes](flush-at-the-end-of-a-read.md) |
 | promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
+| promise | [An adjudicator that its misses keep full hardly loads its rows](full-adjudicator-stays-cold.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
 | promise | [Names that PostgreSQL 15 allows were syntax errors](grammar-of-17.md) |

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestMissesPayForNoScanOfACompleteFilter` in `internal/adjudicator`
+- **Test:** `TestMissesPayForAFiltersScanOnlyIfThatWouldSpareThem` in `internal/adjudicator`
 - **Found by:** a review of the change before its release
 
 **How it showed.** By reading: no run had lasted an hour.

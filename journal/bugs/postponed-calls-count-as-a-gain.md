@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestPostponedCallsAreNoGainOfAStretch` in `internal/adjudicator`
+- **Test:** `TestPostponedCallsAreNoGainOfARound` in `internal/adjudicator`
 - **Found by:** a review of the change before its release
 
 **How it showed.** Under [batches on 32 cores](../fair-turns.md#on-32-cores), stretches had 22,000 spoiled attempts a second for 13,000 commits, and the threads never rested.

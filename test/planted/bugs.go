@@ -143,7 +143,7 @@ var bugs = []bug{
 	}},
 	{name: "R7-stamp-by-the-clock-alone", edits: []edit{
 		{"adjudicator/adjudicator.go", "last: epoch.Start,", ""},
-		{"adjudicator/adjudicator.go", "t.leaveRoom(c, max(t.last, floor))", "t.leaveRoom(c, t.last)"},
+		{"adjudicator/adjudicator.go", "t.stampAfter(c, max(t.last, floor),", "t.stampAfter(c, t.last,"},
 		{"base/clock/steady.go", "if offset == 0 || offset >= least ||", "if offset != 1 || offset >= least ||"},
 	}},
 	{name: "R9-one-owner-of-the-schema", edits: []edit{
@@ -231,7 +231,7 @@ var bugs = []bug{
 		{"control/shares.go", "p.coverAbsentRows(holders, seconds)", ""},
 	}},
 	{name: "merge-forgets-a-deletion", edits: []edit{
-		{"storage/lsm/merge.go", "deletions: !m.final}", "deletions: false}"},
+		{"storage/lsm/merge.go", "more = t.settle(!m.final) {", "more = t.settle(false) {"},
 	}},
 	{name: "older-run-wins", edits: []edit{
 		{"storage/lsm/iterator.go", "c.age < next.age", "c.age > next.age"},
@@ -276,7 +276,7 @@ var bugs = []bug{
 		{"storage/commitlog/logs.go", "|| revision > l.epoch.Revision {", "|| revision > l.epoch.Revision+1<<20 {"},
 	}},
 	{name: "standby-forgets-what-has-committed", edits: []edit{
-		{"adjudicator/takeover.go", "known[requestID{c.Origin, c.Request}] = struct{}{}", ""},
+		{"adjudicator/takeover.go", "known.add(c.Origin, c.Request)", ""},
 	}},
 	{name: "standby-inherits-the-tail-of-any-cut", edits: []edit{
 		{"adjudicator/takeover.go", "l.Epoch == number && l.Cut == cut", "l.Epoch == number"},
@@ -446,7 +446,7 @@ var bugs = []bug{
 		{"adjudicator/negativecache.go", "return g.at, true", "return t.last, true"},
 	}},
 	{name: "stock-goes-before-memory", edits: []edit{
-		{"adjudicator/resident.go", "t.history.Newer(row.Key, row.Key.Hash(), at); written {", "t.history.Newer(row.Key, row.Key.Hash(), at); written && false {"},
+		{"adjudicator/resident.go", "t.history.Newer(row.Key, hashes[i], at); written {", "t.history.Newer(row.Key, hashes[i], at); written && false {"},
 	}},
 	{name: "stock-has-the-wrong-rows", edits: []edit{
 		{"adjudicator/readahead.go", "t.keepFetched(read.Rows, at)", "for i := range read.Rows { read.Rows[i].Value = read.Rows[0].Value }; t.keepFetched(read.Rows, at)"},

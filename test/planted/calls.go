@@ -37,11 +37,16 @@ func init() {
 			{"adjudicator/calls.go", "if (c.Carried || ahead) &&", "if ahead &&"},
 		}},
 		{name: "calls-stay-out-of-the-history", edits: []edit{
-			{"adjudicator/decide.go", "		t.history.AddHashed(", "		if c.Request != t.calls.last { t.history.AddHashed("},
-			{"adjudicator/decide.go", "hashes, i), c.Timestamp)", "hashes, i), c.Timestamp) }"},
+			{"adjudicator/decide.go", "	if role == staged.Ordinary && t.board", "	if c.Request == t.calls.last { t.noteWrites(c.Writes) } else if role == staged.Ordinary && t.board"},
 			{"adjudicator/calls.go", "	t.recordHashed(&commit, result.Hashes, result.Locked, floor)", "	t.calls.last = c.ID; t.recordHashed(&commit, result.Hashes, result.Locked, floor); t.calls.last = 1 << 60"},
 			{"adjudicator/calls.go", "type calling struct {", "type calling struct { last uint64;"},
 			{"adjudicator/adjudicator.go", "schema: 1}", "schema: 1, last: 1 << 60}"},
+		}},
+		{name: "history-does-not-catch-up", edits: []edit{
+			{"adjudicator/conflict/trail.go", "h.trail.asked = true\n\t\th.catchUp()", "h.trail.asked = true\n\t\th.takeBack()"},
+		}},
+		{name: "trailing-history-fills-below-the-horizon", edits: []edit{
+			{"adjudicator/resident.go", "at >= r.Horizon() && t.history.IsTrailing() {\n\t\t\t\tr.Fill(", "t.history.IsTrailing() {\n\t\t\t\tr.FillNewest("},
 		}},
 		{name: "fetched-row-ignores-later-writes", edits: []edit{
 			{"adjudicator/resident.go", "r.FillNewest(row.Key, newer.Value, newer.Version)", "r.FillNewest(row.Key, row.Value, newer.Version)"},
@@ -74,7 +79,19 @@ func init() {
 			{"storage/commitlog/durable.go", "cut < m.After ||", "cut < 0 ||"},
 		}},
 		{name: "filter-is-believed-before-its-scan-ends", edits: []edit{
-			{"adjudicator/rowtable/filter.go", "f.complete.Has(key.Bucket()) && ", ""},
+			{"adjudicator/rowtable/filter.go", "f.lacksOlder(key) && ", ""},
+		}},
+		{name: "outline-leaves-out-the-last-second", edits: []edit{
+			{"storage/store/census.go", "census.Add(newer[i].Key, outline.MostRanges)", "_ = i"},
+		}},
+		{name: "outline-leaves-out-a-large-commit", edits: []edit{
+			{"storage/store/census.go", "if b.isMoving(table) {", "if false {"},
+		}},
+		{name: "filter-keeps-one-stores-outline", edits: []edit{
+			{"adjudicator/rowtable/stored.go", "f.stored.Absorb(&census.Outline, s.maxRanges())", "*f.stored = census.Outline"},
+		}},
+		{name: "file-has-the-outline-of-its-last-bucket", edits: []edit{
+			{"storage/lsm/census.go", "if c.last = c.byTable[table]; c.last == nil {", "{"},
 		}},
 		{name: "call-believes-an-old-empty-range", edits: []edit{
 			{"adjudicator/negativecache.go", "key.Hash(), at); written {", "key.Hash(), at); written && false {"},
@@ -93,10 +110,10 @@ func init() {
 			{"adjudicator/callscans.go", "s.missingScans = append(s.missingScans, widened(q, knowledge))", ""},
 		}},
 		{name: "filter-misses-new-keys", edits: []edit{
-			{"adjudicator/rowtable/table.go", "if w.Value != nil && !existed {", "if w.Value != nil && old == nil {"},
+			{"adjudicator/rowtable/table.go", "t.filters.add(w.Key, true)", "if old, _ := t.locate(w.Key, w.Key.Hash()); old == nil {\nt.filters.add(w.Key, true)\n}"},
 		}},
 		{name: "retired-layer-leaves-no-outline", edits: []edit{
-			{"adjudicator/rowtable/layers.go", "f.retired.absorb(l.outline, s.maxZones())", ""},
+			{"adjudicator/rowtable/layers.go", "f.retired.Absorb(l.outline, s.maxRanges())", ""},
 		}},
 		{name: "filter-is-scanned-from-before-it-began", edits: []edit{
 			{"adjudicator/rowtable/filter.go", "&filter{since: t.through}", "&filter{}"},

@@ -54,6 +54,13 @@ func init() {
 			{"adjudicator/commutative.go", "case item.commutative && row.Value != nil:", "case len(x.deltas) > 0 && row.Value != nil:"},
 		}},
 
+		{name: "get-misses-the-gathered-writes", edits: []edit{
+			{"storage/store/memtable.go", "(recent.Row, bool) {\n\tm.settle()", "(recent.Row, bool) {"},
+		}},
+		{name: "scan-misses-the-gathered-writes", edits: []edit{
+			{"storage/store/memtable.go", "[]recent.Row {\n\tm.settle()", "[]recent.Row {"},
+		}},
+
 		{name: "heir-skips-the-entries-that-it-is-given", edits: []edit{
 			{"adjudicator/heir.go", "r.applyEntries(m.Entries, m.Through)", "r.applyEntries(m.Entries[:min(len(m.Entries), 2)], m.Through)"},
 		}},

@@ -21,6 +21,9 @@ var ownTests = map[string]test{
 	"older-slot-bounds-every-vote":                {logPackage, "TestBadSlotHidesNoVote"},
 	"cut-redo-file-passes-for-whole":              {logPackage, "TestNoFaultOfEitherFileHidesAVote"},
 
+	"thread-adds-to-a-row-that-it-has-looked-at": {"internal/txn", "TestCallHasADeltaOnlyForARowThatItHasNotLookedAt"},
+	"thread-catches-up-over-what-it-has-read":    {"internal/adjudicator/order", "TestEachCommitDoesWhatItWouldAlone"},
+
 	"stream-goes-by-the-newest-names":            trueCopy,
 	"stream-has-no-steps-of-a-swap":              {sqlPackage, "TestSwapOfFormat10IsSentByItsSteps"},
 	"answer-is-logged-in-the-clear":              {simPackage, "TestNoDiskHasTheAnswerOfAWrite"},

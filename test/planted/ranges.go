@@ -2,30 +2,37 @@ package main
 
 // These lie in what lets an adjudicator's threads decide at once.
 func init() {
+	const order, view, thread = "adjudicator/order/order.go", "adjudicator/order/view.go", "adjudicator/thread.go"
 	bugs = append(bugs, []bug{
 		{name: "thread-ignores-later-writes", edits: []edit{
-			{"adjudicator/overlay.go", "		if s.has(e.hash) {", "		if false {"},
+			{order, "if o.newer(r, since) != nil {", "if o.newer(r, math.MaxInt64) != nil {"},
 		}},
 		{name: "thread-checks-only-what-it-writes", edits: []edit{
-			{"adjudicator/overlay.go", "v.reads.add(hash)", ""},
+			{view, "v.reads, v.found = append(v.reads, r), append(v.found, value)", ""},
 		}},
 		{name: "thread-ignores-later-writes-to-its-spans", edits: []edit{
-			{"adjudicator/overlay.go", "v.reads.addSpan(span)", ""},
+			{view, "v.spans = append(v.spans, span)", ""},
 		}},
-		{name: "thread-scans-without-its-stretch", edits: []edit{
-			{"adjudicator/overlay.go", "len(newer) > 0 {", "len(newer) < 0 {"},
+		{name: "thread-scans-without-its-round", edits: []edit{
+			{thread, "len(newer) > 0 {", "len(newer) < 0 {"},
 		}},
-		{name: "request-is-not-checked-against-its-stretch", edits: []edit{
-			{"adjudicator/thread.go", "range v.versions(item.key, item.hash)", "range v.versions(item.key, 1)"},
+		{name: "thread-leaves-a-delta-on-the-old-value", edits: []edit{
+			{order, "		if is == nil {", "		if is == nil || is.Value != nil {"},
+		}},
+		{name: "thread-adds-to-a-row-that-it-has-looked-at", edits: []edit{
+			{"txn/flattx.go", "row.uses == 2 &&", ""},
+		}},
+		{name: "thread-catches-up-over-what-it-has-read", edits: []edit{
+			{view, "v.order.unchanged(v.reads, v.spans, v.AsOf)", "v.order.unchanged(v.reads, v.spans, last)"},
 		}},
 		{name: "thread-ignores-locks", edits: []edit{
-			{"adjudicator/thread.go", "yields := !spoiled &&", "yields := spoiled &&"},
+			{thread, "case t.mustYield(c.client(), a.Writes, a.Locked):", "case c == nil:"},
 		}},
 		{name: "thread-reads-the-clock-before-an-earlier-holder", edits: []edit{
-			{"adjudicator/overlay.go", "if s.clock && (", "if false && ("},
+			{order, "|| a.readClock && o.", "|| false && o."},
 		}},
 		{name: "thread-starts-above-a-later-clock", edits: []edit{
-			{"adjudicator/thread.go", "c.Start = th.overlay.last", ""},
+			{view, "a.Start, deltas = v.AsOf, nil", "deltas = nil"},
 		}},
 	}...)
 }

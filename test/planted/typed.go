@@ -13,10 +13,16 @@ func init() {
 			{"sql/session/flat.go", "if flat.schema != t.schema {", "if flat.schema == 0 {"},
 		}},
 		{name: "flat-program-forgets-its-writes", edits: []edit{
-			{"txn/flattx.go", "if !r.known {", "if !r.known || r.op == keys.Update {"},
+			{"txn/flattx.go", "; !r.known {", "; !r.known || r.op == keys.Update {"},
 		}},
 		{name: "flat-program-hides-its-columns", edits: []edit{
 			{"txn/flattx.go", "t.lastWrite.before.Union(changed)", "t.lastWrite.before"},
+		}},
+		{name: "fused-program-forgets-its-writes", edits: []edit{
+			{"sql/fused/tx.go", "; !r.known {", "; !r.known || r.op == keys.Update {"},
+		}},
+		{name: "fused-program-hides-its-columns", edits: []edit{
+			{"sql/fused/fields.go", "changed |= keys.Column(i)", "changed |= keys.NoColumns"},
 		}},
 		{name: "patch-hides-its-columns", edits: []edit{
 			{"sql/exec/point.go", "p.replace(f, f.found.key, changed)", "p.replace(f, f.found.key, changed&keys.NoColumns)"},

@@ -10,6 +10,8 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/commitlog"
 )
 
 const (
@@ -50,9 +52,9 @@ func (w *world) columns() keys.ColumnMask {
 
 func (w *world) step() {
 	w.last += clock.Timestamp(1 + w.IntN(3))
-	write := keys.Write{Key: rowKey(w.table(), w.IntN(rowsPerTable))}
+	write := keys.Write{Op: keys.Delete, Key: rowKey(w.table(), w.IntN(rowsPerTable))}
 	if w.IntN(4) > 0 {
-		write.Value = []byte{byte(w.IntN(6))}
+		write.Op, write.Value = keys.Update, []byte{byte(w.IntN(6))}
 	}
 	// Filters look at column 0, which is the value. The other columns are only said to change.
 	if old := w.model.valueAt(write.Key, w.last); old != nil && write.Value != nil {
@@ -60,7 +62,15 @@ func (w *world) step() {
 			write.Value = old
 		}
 	}
-	w.history.Add(write, w.last)
+	c := commitlog.Commit{Timestamp: w.last, Writes: []keys.Write{write}}
+	if w.IntN(4) == 0 || !w.history.Trail(&c, wire.Append(nil, &c)) {
+		w.history.Add(write, w.last)
+	}
+	if w.IntN(3) == 0 {
+		if work := w.history.HandOff(w.IntN(60)); work != nil && w.IntN(2) == 0 { // It may never be done.
+			go work()
+		}
+	}
 	w.model = append(w.model, recent.Row{Key: write.Key, Version: w.last, Value: write.Value, Changed: write.Changed})
 	w.now += time.Duration(w.IntN(400)) * time.Millisecond
 	w.durable = max(w.durable, w.last-clock.Timestamp(w.IntN(400)))
@@ -150,6 +160,27 @@ func TestVerdictsAgreeWithAModel(t *testing.T) {
 	if slices.Min(ofKeys[:]) < 500 || slices.Min(ofSpans[:]) < 500 {
 		t.Errorf("some verdict was hardly tried: %v of keys, and %v of spans", ofKeys, ofSpans)
 	}
+}
+
+func TestOnlyALookUpWaitsForTheGoroutineThatIndexes(t *testing.T) {
+	h, key := NewHistory(0, 0), keys.Append(nil, keys.FirstUserTable, []byte{1})
+	trail := func(ts clock.Timestamp) {
+		c := commitlog.Commit{Timestamp: ts, Writes: []keys.Write{{Op: keys.Insert, Key: key, Value: []byte{byte(ts)}}}}
+		h.Trail(&c, wire.Append(nil, &c))
+	}
+	trail(1)
+	work := h.HandOff(0)
+	handed := h.trail.handed
+	handed.underWay.Store(true)
+	trail(2)
+	h.Age(time.Minute, 2)
+	if h.HandOff(0) != nil || h.trail.handed != handed {
+		t.Fatal("the generation was taken back from a goroutine that was at work on it")
+	}
+	if row, _ := h.Newer(key, key.Hash(), 0); row.Version != 2 {
+		t.Errorf("the newest version is %d", row.Version)
+	}
+	work()
 }
 
 func TestHistoryOfTablesThatComeAndGoStaysBounded(t *testing.T) {

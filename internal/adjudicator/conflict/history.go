@@ -26,7 +26,7 @@ const (
 // It is kept in generations, so that forgetting is free. A check looks only in those that reach
 // above the timestamp from which it checks, which are nearly always the last one or two.
 type History struct {
-	// generations are oldest first, and there is always one.
+	// generations are oldest first, and there is always one. They lack what trails, so whoever reads them must use lookUp.
 	generations []generation
 	// start is the epoch's. Nothing is known of the time before it.
 	start clock.Timestamp
@@ -44,6 +44,7 @@ type History struct {
 	deleted tableStamps
 	// linked are the large commits above the horizon, oldest first.
 	linked []linked
+	trail  trail
 }
 
 type generation struct {
@@ -72,7 +73,13 @@ func (h *History) lastWrite(table keys.Table) *clock.Timestamp { return h.writte
 
 // Expect makes room for the writes of a commit.
 func (h *History) Expect(writes []keys.Write) {
+	h.catchUp()
 	h.generations[len(h.generations)-1].writes.Expect(writes)
+}
+
+// Reserve makes room for so many writes, whose keys and values have so many bytes.
+func (h *History) Reserve(count, bytes int) {
+	h.generations[len(h.generations)-1].writes.Reserve(count, bytes)
 }
 
 // Add remembers a write. The versions of one key must be added in order.
@@ -80,24 +87,32 @@ func (h *History) Add(w keys.Write, ts clock.Timestamp) { h.AddHashed(&w, w.Key.
 
 // AddHashed is Add, given the hash of the key.
 func (h *History) AddHashed(w *keys.Write, hash uint64, ts clock.Timestamp) {
+	h.catchUp()
 	g := &h.generations[len(h.generations)-1]
 	g.writes.AddLater(w.Key, hash, ts, w.Value, w.Changed)
+	g.newest = max(g.newest, ts)
+	h.noteTable(w, ts)
+}
+
+func (h *History) noteTable(w *keys.Write, ts clock.Timestamp) {
 	written := h.lastWrite(w.Key.Table())
-	g.newest, *written = max(g.newest, ts), max(*written, ts)
-	if w.Value == nil {
+	if *written = max(*written, ts); w.Value == nil {
 		*h.deleted.of(w.Key.Table()) = *written
 	}
 }
 
-// Settle takes the cache misses of the latest writes together. Any look-up would do so, so several goroutines may read only after this.
-func (h *History) Settle() { h.generations[len(h.generations)-1].writes.Settle() }
+// Settle indexes all writes. Any look-up would do so, so several goroutines may read only after this.
+func (h *History) Settle() {
+	h.catchUp()
+	h.generations[len(h.generations)-1].writes.Settle()
+}
 
 // Newer returns the key's newest version, if that is above asOf.
 func (h *History) Newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent.Row, bool) {
 	if *h.lastWrite(key.Table()) <= asOf {
 		return recent.Row{}, false
 	}
-	for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
+	for i := len(h.lookUp()) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
 		if row, ok := h.generations[i].writes.Get(key, hash, cluster.Never); ok {
 			return row, row.Version > asOf && !h.keyLinkedAbove(key, row.Version)
 		}
@@ -108,7 +123,7 @@ func (h *History) Newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent
 // changes reports whether a version of the key above asOf has changed any of some columns, or may have.
 func (h *History) changes(key keys.Key, hash uint64, asOf clock.Timestamp, columns keys.ColumnMask) bool {
 	tried := 0
-	for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
+	for i := len(h.lookUp()) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
 		for changed := range h.generations[i].writes.Changes(key, hash, asOf) {
 			if tried++; tried > MaxTried || changed.Meets(columns) {
 				return true
@@ -121,6 +136,9 @@ func (h *History) changes(key keys.Key, hash uint64, asOf clock.Timestamp, colum
 // Warm brings into the processor's cache what checking and adding some keys will read. It is given
 // their hashes, and the oldest timestamp from which one will be checked.
 func (h *History) Warm(hashes []uint64, asOf clock.Timestamp) {
+	if h.IsTrailing() {
+		return
+	}
 	open := len(h.generations) - 1
 	for i := open; i == open || i >= 0 && h.generations[i].newest > asOf; i-- {
 		h.generations[i].writes.Warm(hashes)
@@ -130,7 +148,10 @@ func (h *History) Warm(hashes []uint64, asOf clock.Timestamp) {
 // NewerIn yields all versions above asOf of keys in the span and the buckets.
 func (h *History) NewerIn(span keys.Span, buckets keys.Set, asOf clock.Timestamp) iter.Seq[recent.Row] {
 	return func(yield func(recent.Row) bool) {
-		for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
+		if *h.lastWrite(span.Table) <= asOf {
+			return
+		}
+		for i := len(h.lookUp()) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
 			for row := range h.generations[i].writes.InSpan(span, buckets, asOf, cluster.Never) {
 				if !yield(row) {
 					return
@@ -143,7 +164,7 @@ func (h *History) NewerIn(span keys.Span, buckets keys.Set, asOf clock.Timestamp
 // KeysAbove yields the key of every write above a timestamp, which must not be below the horizon.
 func (h *History) KeysAbove(asOf clock.Timestamp) iter.Seq[keys.Key] {
 	return func(yield func(keys.Key) bool) {
-		for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
+		for i := len(h.lookUp()) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
 			for row := range h.generations[i].writes.All() {
 				if row.Version > asOf && !yield(row.Key) {
 					return
@@ -181,12 +202,17 @@ func (h *History) Untouched(table keys.Table, asOf clock.Timestamp) bool {
 
 // Age starts a new generation when it is time, and forgets old ones up to the frontier.
 func (h *History) Age(now time.Duration, frontier clock.Timestamp) {
+	if h.trail.age(now); h.trail.isBeingIndexed() {
+		return
+	}
+	h.takeBack()
 	last := h.generations[len(h.generations)-1]
 	if size := last.writes.Size(); size == 0 || now < last.opened+generationAge && size < generationBytes {
 		return
 	}
-	h.Settle()
-	h.generations = append(h.generations, generation{recent.New(last.writes), last.newest, now})
+	last.writes.Settle()
+	next := recent.New(last.writes)
+	h.generations = append(h.generations, generation{next, last.newest, now})
 	size := 0
 	for _, g := range h.generations {
 		size += g.writes.Size()
@@ -199,6 +225,7 @@ func (h *History) Age(now time.Duration, frontier clock.Timestamp) {
 		}
 		h.horizon, size = oldest.newest, size-oldest.writes.Size()
 		h.generations = slices.Delete(h.generations, 0, 1)
+		next.Inherit(oldest.writes)
 	}
 	if h.forgetLinks(); len(h.forgotten) > maxForgotten {
 		for partition, newest := range h.forgotten {

@@ -7,13 +7,14 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/outline"
 	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/recent"
 )
 
 // Whoever inserts a row must first learn that its key has none, and a cache of rows cannot say that. So a table or an index
-// can be given a Bloom filter. That has the keys of all writes since it was begun, and is shown the older keys by a scan.
-// It grows by layers (layers.go). When memory runs out, the oldest are retired, and only their outline stays (zones.go).
+// can be given a Bloom filter. That has the keys of all writes since it was begun, and learns of the older keys from the stores:
+// by their outline (stored.go), or by a scan. It grows by layers (layers.go). When memory runs out, the oldest are retired, and only their outline stays.
 
 const (
 	maxFilters = 1024
@@ -42,46 +43,51 @@ type filters struct {
 }
 
 // filter knows keys that have no row. Invariant: it has every key that has a row in a bucket that is complete.
+// In one that is outlined, it has those that stored does not cover.
 type filter struct {
 	FilterID
 	// since is when it was begun, and scannedAt the latest timestamp of any page that it was shown.
-	since, scannedAt clock.Timestamp
-	complete         keys.Set
-	layers           []layer
+	since, scannedAt   clock.Timestamp
+	complete, outlined keys.Set
+	// stored is nil, or covers the keys that the stores had. tooMany says that those would not fit in the layers.
+	stored  *outline.Outline
+	tooMany bool
+	layers  []layer
 	// highest is the greatest columns that it has been given. It answers for the next value of a sequence with no false alarm,
 	// each of which would stop all who draw from that sequence for a read of the stores.
 	highest []byte
 	// next is empty, or a layer that is to follow those.
 	next layer
 	// retired is nil, or covers the keys of the layers that are gone.
-	retired *outline
-	shapes  shapes
-	doubts  int
+	retired *outline.Outline
+	// newest is nil, or the last outline that a layer was given.
+	newest *outline.Outline
+	doubts int
 	// addedAt is when it was last given a key, and grownAt when it began its last layer, by filters.added.
 	addedAt, grownAt uint64
 	// inLast is how many keys the last layer has. The filter's size is next looked at when that is reviewAt.
 	inLast, reviewAt int
 }
 
-// layerWith returns one that may have a hash, or nil.
-func (f *filter) layerWith(hash uint64) *layer {
-	p := pattern(hash)
+// layerWith returns one that may have a key, or nil. A layer's outline rules out most of its false alarms for keys that rise.
+func (f *filter) layerWith(key keys.Key, hash uint64) *layer {
+	first, second, third, fourth := pattern(hash)
 	for i := range f.layers {
-		if b := f.layers[i].block(hash); p[0]&^b[0]|p[1]&^b[1]|p[2]&^b[2]|p[3]&^b[3] == 0 {
-			return &f.layers[i]
+		l := &f.layers[i]
+		if b := l.block(hash); first&^b[0]|second&^b[1]|third&^b[2]|fourth&^b[3] == 0 && (l.outline == nil || f.isIn(l.outline, key)) {
+			return l
 		}
 	}
 	return nil
 }
 
 func (f *filter) mayHave(key keys.Key) bool {
-	hash := f.hashOf(key)
-	return f.layers == nil || f.retired != nil && f.isIn(f.retired, key, hash) || f.layerWith(hash) != nil
+	return f.layers == nil || f.isIn(f.retired, key) || f.layerWith(key, f.hashOf(key)) != nil
 }
 
-func (f *filter) isIn(o *outline, key keys.Key, hash uint64) bool {
-	columns := f.partOf(key).Columns()
-	return o.covers(columns, f.shapes[shapeOf(columns)].tail(columns, hash))
+// isIn takes an outline of the filter's own keys, or nil.
+func (f *filter) isIn(o *outline.Outline, key keys.Key) bool {
+	return o != nil && o.Covers(f.partOf(key).Columns())
 }
 
 // of returns the filters of a table.
@@ -128,7 +134,7 @@ func (f *filter) isBelow(key keys.Key) bool { return bytes.Compare(f.highest, ke
 
 // denies reports whether a filter, which may be nil, shows that a key has no row.
 func (f *filter) denies(key keys.Key) bool {
-	return f != nil && f.complete.Has(key.Bucket()) && (f.isBelow(key) || !f.mayHave(key))
+	return f != nil && f.lacksOlder(key) && (f.isBelow(key) || !f.mayHave(key))
 }
 
 // lack reports whether a key is known to have no row.
@@ -139,10 +145,14 @@ func (s *filters) lackPrefix(prefix keys.Key) bool {
 	return s.find(FilterID{prefix.Table(), len(prefix.Columns())}).denies(prefix)
 }
 
-func (s *filters) warm(key keys.Key) {
+// warm asks for what a look-up will read, or else add, which for a whole key is only the last layer.
+func (s *filters) warm(key keys.Key, toAdd bool) {
 	for _, f := range s.of(key.Table()) {
-		hash := f.hashOf(key)
-		for i := range f.layers {
+		hash, first := f.hashOf(key), 0
+		if toAdd && f.Prefix == 0 {
+			first = max(len(f.layers)-1, 0)
+		}
+		for i := first; i < len(f.layers); i++ {
 			prefetch.Line(f.layers[i].block(hash))
 		}
 	}
@@ -151,15 +161,15 @@ func (s *filters) warm(key keys.Key) {
 // add puts a key in its table's filters. A whole key that is likely to be new is not looked for first.
 func (s *filters) add(key keys.Key, likelyNew bool) {
 	for _, f := range s.of(key.Table()) {
-		if s.addTo(f, key, likelyNew) && likelyNew && f.retired != nil && f.inLast%doubtOneIn == 0 {
+		if s.addTo(f, key, likelyNew) && likelyNew && (f.retired != nil || f.tooMany) && f.inLast%doubtOneIn == 0 {
 			s.judge(f, key)
 		}
 	}
 }
 
-// judge gives up a filter whose outline covers nearly all new keys. A small one is judged sooner.
+// judge gives up a filter whose outlines cover nearly all new keys. A small one is judged sooner.
 func (s *filters) judge(f *filter, key keys.Key) {
-	if !f.isIn(f.retired, key, f.hashOf(key)) {
+	if !f.isIn(f.retired, key) && !(f.tooMany && f.isStored(key)) {
 		f.doubts = max(f.doubts-doubtsForgiven, 0)
 	} else if f.doubts++; f.doubts > min(maxDoubts, s.limit/blockBytes/doubtOneIn) {
 		s.giveUp(f)
@@ -187,25 +197,16 @@ func (s *filters) addTo(f *filter, key keys.Key, likelyNew bool) bool {
 	s.added++
 	f.addedAt = s.added
 	hash := f.hashOf(key)
-	var l *layer
-	if !likelyNew || f.Prefix > 0 {
-		l = f.layerWith(hash)
-	}
-	if l == nil {
+	if likelyNew && f.Prefix == 0 || f.layerWith(key, hash) == nil {
 		if f.inLast >= f.reviewAt && !s.review(f, key) {
 			return s.giveUp(f)
 		}
-		l = f.last()
-		b := l.block(hash)
-		for i, word := range pattern(hash) {
-			b[i] |= word
-		}
+		l := f.last()
+		l.add(hash)
 		f.inLast++
-	}
-	// A layer that had the hash only by chance answers for the key all the same, so its outline must too.
-	if l.outline != nil {
-		columns := f.partOf(key).Columns()
-		l.outline.add(columns, f.shapes.learn(key.Bucket(), columns, hash), s.maxZones())
+		if l.outline != nil {
+			l.outline.Add(f.partOf(key), s.maxRanges())
+		}
 	}
 	return true
 }
@@ -241,7 +242,6 @@ func (t *Table) BeginFilter(id FilterID) {
 		first = s.newLayer(0, firstLayer)
 	}
 	if first.blocks != nil {
-		f.shapes = shapes{}
 		s.grow(f, first)
 		s.byTable[id.Table] = append(s.byTable[id.Table], f)
 		s.some[uint8(id.Table)]++
@@ -257,21 +257,11 @@ func (t *Table) FilterSince(id FilterID) (clock.Timestamp, bool) {
 	return 0, false
 }
 
-// FilterIsComplete reports whether a filter exists, has been shown all of its table, and has not been given up.
-func (t *Table) FilterIsComplete(id FilterID) bool {
-	f := t.filters.find(id)
-	return f != nil && f.complete == keys.All && f.layers != nil
-}
-
 // ShowKeys adds the next page of a scan to a filter. With that page, it has been shown all of the buckets that have ended.
 // Each page may have a timestamp of its own. It reports false if the filter is gone, and the scan in vain.
 func (t *Table) ShowKeys(id FilterID, rows []recent.Row, at clock.Timestamp, ended keys.Set) bool {
-	f := t.filters.find(id)
+	f := t.filterToShow(id, at)
 	if f == nil {
-		return false
-	}
-	if at < f.since || at > t.through {
-		t.filters.drop(f) // The page may lack a key that no write has added.
 		return false
 	}
 	for i := range rows {
@@ -279,9 +269,24 @@ func (t *Table) ShowKeys(id FilterID, rows []recent.Row, at clock.Timestamp, end
 			return false
 		}
 	}
-	f.complete, f.scannedAt = f.complete.Union(ended), max(f.scannedAt, at)
-	t.filledAt = max(t.filledAt, at)
+	if f.complete = f.complete.Union(ended); f.complete == keys.All {
+		t.filters.forgetStored(f)
+	}
 	return true
+}
+
+// filterToShow returns a filter that is about to be shown what the stores had at a timestamp, or nil if it is gone.
+func (t *Table) filterToShow(id FilterID, at clock.Timestamp) *filter {
+	f := t.filters.find(id)
+	if f == nil {
+		return nil
+	}
+	if at < f.since || at > t.through {
+		t.filters.drop(f) // The stores may lack a key that no write has added.
+		return nil
+	}
+	f.scannedAt, t.filledAt = max(f.scannedAt, at), max(t.filledAt, at)
+	return f
 }
 
 // NextFiltered returns the first table from one on that has a filter, if there is any.

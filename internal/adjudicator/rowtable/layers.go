@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/outline"
 )
 
 const (
@@ -16,10 +17,9 @@ const (
 	firstLayer, smallLayer = 4, 4096
 	// A layer takes at most one part in largestPart of its filter's share of the memory, so that most keys stay when one is retired.
 	largestPart = 4
-	// An outline is allowed one part in outlinePart, at zoneBytes for each zone. Smaller layers have none, and are never retired.
-	outlinePart, zoneBytes = 128, 64
-	// To join mostZones takes a few milliseconds.
-	leastZones, mostZones = 64, 4 << 10
+	// An outline is allowed one part in outlinePart. Smaller layers have none, and are never retired.
+	outlinePart = 128
+	leastRanges = 64
 	// A filter that cannot grow fills its last layer up to overfill times, at which a third of absent keys get through.
 	overfill = 4
 )
@@ -27,7 +27,7 @@ const (
 // layer is a blocked Bloom filter. Its outline, if it has one, covers all the keys for which it answers.
 type layer struct {
 	blocks  []block
-	outline *outline
+	outline *outline.Outline
 }
 
 type block [4]uint64
@@ -45,21 +45,26 @@ func (l *layer) capacity() int {
 	return keysPerBlock * len(l.blocks)
 }
 
-// pattern returns the bits that stand for a hash in its block, two in each word.
-func pattern(hash uint64) (p block) {
+// pattern returns the bits that stand for a hash in its block, two in each word. An array would pass through memory.
+func pattern(hash uint64) (first, second, third, fourth uint64) {
 	high, low := bits.Mul64(hash, 0x9e3779b97f4a7c15)
 	mixed := high ^ low
-	for i := range p {
-		p[i], mixed = 1<<(mixed&63)|1<<(mixed>>6&63), mixed>>12
-	}
-	return p
+	return twoBits(mixed), twoBits(mixed >> 12), twoBits(mixed >> 24), twoBits(mixed >> 36)
 }
 
-func (s *filters) outlineBytes() int { return min(s.limit/outlinePart, 2*mostZones*zoneBytes) }
+func twoBits(n uint64) uint64 { return 1<<(n&63) | 1<<(n>>6&63) }
 
-func (s *filters) maxZones() int {
-	return min(max(s.outlineBytes()/2/zoneBytes, leastZones), mostZones)
+func (l *layer) add(hash uint64) {
+	b := l.block(hash)
+	first, second, third, fourth := pattern(hash)
+	b[0], b[1], b[2], b[3] = b[0]|first, b[1]|second, b[2]|third, b[3]|fourth
 }
+
+func (s *filters) outlineBytes() int {
+	return min(s.limit/outlinePart, outline.MostRanges*outline.RangeBytes)
+}
+
+func (s *filters) maxRanges() int { return max(s.outlineBytes()/outline.RangeBytes, leastRanges) }
 
 // review readies a filter's next layer when the last is nearly full, and goes on to it when that is full. key is the one that
 // is being added. It reports false if the filter is of no more use.
@@ -84,6 +89,10 @@ func (s *filters) review(f *filter, key keys.Key) bool {
 }
 
 func (s *filters) grow(f *filter, l layer) {
+	if l.outline != nil {
+		*l.outline = f.newest.Successor()
+		f.newest = l.outline
+	}
 	f.layers, f.next, f.grownAt = append(f.layers, l), layer{}, s.added
 	f.inLast, f.reviewAt = 0, l.capacity()/8*7
 }
@@ -111,7 +120,7 @@ func (s *filters) newLayer(last, largest int) (l layer) {
 	}
 	prepare(s.memory, l.blocks, 0, math.MaxInt)
 	if s.bytes += blocks * blockBytes; blocks*blockBytes >= s.outlineBytes() {
-		l.outline = new(outline)
+		l.outline = new(outline.Outline)
 		s.bytes += s.outlineBytes()
 	}
 	return l
@@ -141,7 +150,7 @@ func (s *filters) makeRoom(f *filter, key keys.Key, overfull bool) bool {
 // gainsByRetiring judges a layer by the key that is being added. Random keys are better served by a crowded layer than by
 // an outline. Those of a scan are old, and tell nothing of the new ones.
 func (f *filter) gainsByRetiring(l layer, key keys.Key, overfull bool) bool {
-	return overfull || f.complete != keys.All || !f.isIn(l.outline, key, f.hashOf(key))
+	return overfull || f.complete != keys.All || !f.isIn(l.outline, key)
 }
 
 // isIdle reports whether a filter of some size has had no key for all of a busy one's last layer, as that of last week's partition.
@@ -189,10 +198,10 @@ func (s *filters) retire(f *filter, i int) {
 
 func (s *filters) keepOutline(f *filter, l layer) {
 	if f.retired == nil {
-		f.retired = new(outline)
+		f.retired = new(outline.Outline)
 		s.bytes += s.outlineBytes()
 	}
-	f.retired.absorb(l.outline, s.maxZones())
+	f.retired.Absorb(l.outline, s.maxRanges())
 }
 
 // emptyLast retires a filter's last layer, and begins the next in the same memory.
@@ -201,7 +210,7 @@ func (s *filters) emptyLast(f *filter) {
 	s.keepOutline(f, last)
 	clear(last.blocks)
 	f.layers = f.layers[:len(f.layers)-1]
-	s.grow(f, layer{last.blocks, new(outline)})
+	s.grow(f, layer{last.blocks, new(outline.Outline)})
 }
 
 // shrinkLast retires a filter's last layer, and begins one of its present share.
@@ -230,5 +239,6 @@ func (s *filters) releaseLayers(f *filter) {
 	for _, l := range append(f.layers, f.next, layer{outline: f.retired}) {
 		s.releaseLayer(l)
 	}
-	f.layers, f.next, f.retired, f.shapes = nil, layer{}, nil, nil
+	f.layers, f.next, f.retired, f.newest = nil, layer{}, nil, nil
+	s.forgetStored(f)
 }

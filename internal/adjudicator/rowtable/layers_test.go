@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +74,26 @@ func TestFilterOfRisingKeysNeverFills(t *testing.T) {
 			if missed := table.insertAll(kind, entries, from, from+50_000); missed > 1000 || table.filters.bytes > table.filters.limit {
 				t.Fatalf("%s: after %d keys, %d of 50,000 missed, and filters take %d bytes", name, from, missed, table.filters.bytes)
 			}
+		}
+	}
+}
+
+func TestOutlinesRuleOutFalseAlarmsForKeysThatRise(t *testing.T) {
+	const count, more = 400_000, 100_000
+	table := New(0, 64<<20)
+	defer table.Close()
+	table.beginEmpty(entries)
+	table.insertAll(bySenders, entries, 0, count)
+	f := table.filters.find(FilterID{Table: entries})
+	if outlined := slices.IndexFunc(f.layers, func(l layer) bool { return l.outline != nil }); outlined < 0 || outlined == len(f.layers)-1 {
+		t.Fatalf("none of %d layers is full and has an outline", len(f.layers))
+	}
+	for n := range uint64(count + more) {
+		key := bySenders(entries, n)
+		if l := f.layerWith(key, f.hashOf(key)); n < count && l == nil {
+			t.Fatalf("key %d is lost", n)
+		} else if n >= count+more/10 && l != nil && l.outline != nil {
+			t.Fatalf("a layer that has an outline answers for new key %d", n)
 		}
 	}
 }
@@ -158,7 +179,7 @@ func BenchmarkFilter(b *testing.B) {
 			}
 			start := time.Now()
 			for _, key := range batch {
-				table.filters.warm(key)
+				table.filters.warm(key, false)
 			}
 			for _, key := range batch {
 				if !table.filters.lack(key) {

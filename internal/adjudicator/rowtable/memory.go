@@ -19,7 +19,11 @@ const (
 )
 
 // memory is what a Table has had from the system. A page of it takes room only once it is written or prepared.
-type memory struct{ mapped map[unsafe.Pointer]*mapping }
+type memory struct {
+	// mu is for the two halves of an Apply.
+	mu     sync.Mutex
+	mapped map[unsafe.Pointer]*mapping
+}
 
 type mapping struct {
 	bytes     []byte
@@ -41,6 +45,8 @@ func take[T element](m *memory, count int) []T {
 	if size >= leastHuge {
 		preferHugePages(b)
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if m.mapped == nil {
 		m.mapped = map[unsafe.Pointer]*mapping{}
 	}
@@ -52,7 +58,9 @@ func take[T element](m *memory, count int) []T {
 // prepare gets the pages for some bytes of what was taken, in the background. The first write to a page takes up to 16 µs in
 // a virtual machine, and a new filter's are all written at once, which would stop commits for seconds.
 func prepare[T element](m *memory, taken []T, from, to int) {
+	m.mu.Lock()
 	g := m.mapped[unsafe.Pointer(&taken[0])]
+	m.mu.Unlock()
 	if g == nil || len(g.bytes) < leastHuge {
 		return
 	}
@@ -66,6 +74,8 @@ func prepare[T element](m *memory, taken []T, from, to int) {
 func release[T element](m *memory, taken []T) { m.release(unsafe.Pointer(&taken[0])) }
 
 func (m *memory) release(start unsafe.Pointer) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if g := m.mapped[start]; g != nil {
 		delete(m.mapped, start)
 		go g.unmap()

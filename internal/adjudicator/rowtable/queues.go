@@ -1,5 +1,7 @@
 package rowtable
 
+import "tidewater/internal/base/prefetch"
+
 // Records are appended to the newest segment of a queue, and evicted from its oldest. One that has been used meanwhile is moved
 // to the end of the queue used instead. So a hit costs only a count in the record, and memory never falls into fragments.
 
@@ -91,6 +93,7 @@ func (s *segments) claim(id queueID, size int) int {
 	place := number*s.segmentBytes + int(s.all[number].filled)
 	s.all[number].filled += int32(size)
 	q.live += size
+	prefetch.Ahead(s.arena, place)
 	return place
 }
 

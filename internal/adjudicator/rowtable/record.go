@@ -51,6 +51,22 @@ func (r record) key() keys.Key         { return keys.Key(r[headerLen:r.keyEnd():
 func (r record) kind() kind            { return kind(r[atKind]) }
 func (r record) uses() uint8           { return r[atUses] }
 
+// hasKey compares the usual key, of up to two words, with no call.
+func (r record) hasKey(key keys.Key) bool {
+	n := len(key)
+	if int(le.Uint16(r[atKeyLen:])) != n {
+		return false
+	}
+	own := r[headerLen:][:n]
+	switch {
+	case n >= 8 && n <= 16:
+		return le.Uint64(own) == le.Uint64(key) && le.Uint64(own[n-8:]) == le.Uint64(key[n-8:])
+	case n >= 4 && n < 8:
+		return le.Uint32(own) == le.Uint32(key) && le.Uint32(own[n-4:]) == le.Uint32(key[n-4:])
+	}
+	return string(own) == string(key)
+}
+
 // use counts one. Two readers at once may count as one, which does no harm. A row that all read is soon no longer written, and stays in all their caches.
 //
 //go:norace

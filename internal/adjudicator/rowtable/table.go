@@ -10,7 +10,6 @@
 package rowtable
 
 import (
-	"bytes"
 	"iter"
 	"runtime"
 	"slices"
@@ -50,7 +49,12 @@ type Table struct {
 
 	index index
 	segments
-	filters     filters
+	// The padding keeps apart what the two halves of an Apply write.
+	_       [64]byte
+	filters filters
+	_       [64]byte
+	// forFilters has the keys that JoinHalves is to show them.
+	forFilters  []keys.Key
 	directories directories
 	// voided are oldest first. The invariants hold of the records that are not void.
 	voided []voided
@@ -109,14 +113,15 @@ func (t *Table) findToChange(key keys.Key, hash uint64) (record, int) {
 // locate returns a key's record, even if that is void.
 func (t *Table) locate(key keys.Key, hash uint64) (record, int) {
 	slots, tag := t.index.part(hash).slots, tagOf(hash)
-	for i, mask := tag, uint64(len(slots)-1); slots[i&mask] != 0; i++ {
-		if s := slots[i&mask]; s.tag() == tag {
-			if r := t.record(s.place()); bytes.Equal(r.key(), key) {
-				return r, s.place()
-			}
+	for i, mask := tag, uint64(len(slots)-1); ; i++ {
+		s := slots[i&mask]
+		if s == 0 {
+			return nil, 0
+		}
+		if s.tag() == tag && t.record(s.place()).hasKey(key) {
+			return t.record(s.place()), s.place()
 		}
 	}
-	return nil, 0
 }
 
 // Get returns a key's value, which is nil if it has no row, or false if that is not in memory. hash is the key's Hash.
@@ -145,6 +150,17 @@ func (t *Table) Glance(key keys.Key, hash uint64) []byte {
 	}
 	return nil
 }
+
+// AsOf returns when a key was last written or filled, or 0 if it has no record, for a hint.
+func (t *Table) AsOf(key keys.Key) clock.Timestamp {
+	if r, _ := t.locate(key, key.Hash()); r != nil {
+		return r.asOf()
+	}
+	return 0
+}
+
+// Horizon returns the least timestamp as of which Fill takes rows.
+func (t *Table) Horizon() clock.Timestamp { return t.horizon }
 
 func (t *Table) lacks(key keys.Key) bool { return t.isSound() && t.filters.lack(key) }
 
@@ -175,14 +191,21 @@ func (t *Table) Warm(hashes []uint64) {
 }
 
 // WarmFilter is Warm for the filter of a key's table, if that has one.
-func (t *Table) WarmFilter(key keys.Key) { t.filters.warm(key) }
+func (t *Table) WarmFilter(key keys.Key) { t.filters.warm(key, false) }
+
+// WarmInsert is WarmFilter for applying a write, which reads less of the filter than a look-up does.
+func (t *Table) WarmInsert(w *keys.Write) {
+	if w.Op == keys.Insert {
+		t.filters.warm(w.Key, true)
+	}
+}
 
 // Expect asks for what applying some writes will read, given the hashes of their keys. A transaction has seldom read the index entries that it adds.
 func (t *Table) Expect(writes []keys.Write, hashes []uint64) {
 	for i := 0; i < len(writes) && len(writes) > fewWrites; i++ {
 		if w := &writes[i]; w.Op != keys.Update {
 			t.index.prefetch(hashes[i])
-			t.filters.warm(w.Key)
+			t.WarmInsert(w)
 		}
 	}
 }
@@ -192,6 +215,33 @@ func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) { t.ApplyHashed(w
 
 // ApplyHashed is Apply for a caller who may have the hashes of the keys.
 func (t *Table) ApplyHashed(writes []keys.Write, known []uint64, ts clock.Timestamp) {
+	t.ApplyToFilters(writes)
+	t.ApplyToRecords(writes, known, ts)
+	t.JoinHalves()
+}
+
+// ApplyToFilters is one half of ApplyHashed. One thread may do it for some commits while another does ApplyToRecords. JoinHalves must follow.
+func (t *Table) ApplyToFilters(writes []keys.Write) {
+	for i := range writes {
+		if w := &writes[i]; w.Op == keys.Insert && w.Value != nil {
+			t.filters.add(w.Key, true)
+		}
+	}
+}
+
+// JoinHalves shows the filters the few writes of which only the records could tell that they matter.
+func (t *Table) JoinHalves() {
+	for _, key := range t.forFilters {
+		if table, dropped := key.DroppedTable(); dropped {
+			t.filters.dropAll(table) // Its rows are left to be evicted, since its id is never used again.
+		}
+		t.filters.add(key, false)
+	}
+	t.forFilters = slices.Delete(t.forFilters, 0, len(t.forFilters))
+}
+
+// ApplyToRecords is the other half. The keys must last until JoinHalves.
+func (t *Table) ApplyToRecords(writes []keys.Write, known []uint64, ts clock.Timestamp) {
 	t.require(ts > t.through, &errTimeFalls)
 	t.through = ts
 	if len(writes) <= bulkWrites {
@@ -220,7 +270,7 @@ func (t *Table) ApplyHashed(writes []keys.Write, known []uint64, ts clock.Timest
 func (t *Table) apply(w *keys.Write, hash uint64, to queueID) {
 	if table, dropped := w.Key.DroppedTable(); dropped {
 		t.directories.drop(table)
-		t.filters.dropAll(table) // Its rows are left to be evicted, since its id is never used again.
+		t.forFilters = append(t.forFilters, w.Key)
 	}
 	if t.directories.of(w.Key.Table()) != nil {
 		if old, _ := t.find(w.Key, hash); old == nil || (old.kind() == absent) != (w.Value == nil) {
@@ -232,8 +282,8 @@ func (t *Table) apply(w *keys.Write, hash uint64, to queueID) {
 	}
 	old, place := t.findToChange(w.Key, hash)
 	existed := old != nil && old.kind() == present
-	if w.Value != nil && !existed {
-		t.filters.add(w.Key, w.Op == keys.Insert)
+	if w.Value != nil && !existed && w.Op != keys.Insert {
+		t.forFilters = append(t.forFilters, w.Key)
 	}
 	kind, value := t.kindOf(w.Key, w.Value)
 	if existed && kind == present && old.fits(len(value)) {
@@ -318,8 +368,8 @@ func (t *Table) Preload(rows []recent.Row, at clock.Timestamp) bool {
 		hashes := room[:min(warmAtOnce, len(rows))]
 		for i := range hashes {
 			hashes[i] = rows[i].Key.Hash()
+			t.index.prefetch(hashes[i]) // Few of them have a record.
 		}
-		t.Warm(hashes)
 		for i := 0; i < len(hashes) && at >= t.horizon && t.HasRoom(); i++ {
 			t.fill(spare, hashes[i], recent.Row{Key: rows[i].Key, Version: at, Value: rows[i].Value})
 		}

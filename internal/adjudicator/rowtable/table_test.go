@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 )
 
 const cards, entries = keys.FirstUserTable, keys.FirstUserTable + 1
@@ -190,4 +192,20 @@ func BenchmarkFare(b *testing.B) {
 			b.ReportMetric(float64(loaded)/count, "B/row")
 		})
 	}
+}
+
+// BenchmarkPreload gives an empty table 20 million rows, a page at a time.
+func BenchmarkPreload(b *testing.B) {
+	const count = 20_000_000
+	table, page := New(0, 4<<30), make([]recent.Row, 4096)
+	var took time.Duration
+	for n := uint64(0); n < count; {
+		for i := range page {
+			page[i], n = recent.Row{Key: keys.Append(page[i].Key[:0], cards, integer(n)), Value: []byte("twelve bytes")}, n+1
+		}
+		start := time.Now()
+		table.Preload(page, 0)
+		took += time.Since(start)
+	}
+	b.ReportMetric(float64(took)/count, "ns/op")
 }

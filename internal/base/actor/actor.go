@@ -59,6 +59,8 @@ const (
 	ControlWrites
 	DiskProbes
 	Compiles
+	// History is for indexing the writes that an adjudicator remembers.
+	History
 	// Scans is for the pages of long scans, which give way to all other work.
 	Scans
 	firstLogLane

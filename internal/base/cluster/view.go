@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/budget"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/shortcut"
@@ -57,6 +58,7 @@ type Status struct {
 	// Hiccups counts those of the last six seconds in which that was so, or nearly.
 	Stalls, Hiccups int
 	// Starvation counts the tenths of the last second in which others kept it from its processors, and Plenty those in which it had them, or wanted none.
+	// Plenty is 0 for six seconds after a spell of starvation.
 	Starvation, Plenty int
 	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
 	Shipping bool
@@ -343,6 +345,8 @@ type Board struct {
 	// Store and Comparison are posted by the frontier.
 	Comparison atomic.Pointer[Comparison]
 	Store      atomic.Pointer[StoreStatus]
+	// Budget paces all background work. The frontier reviews it.
+	Budget budget.Budget
 	// StoreEpoch is the epoch whose logs brought the store to its frontier, or 0. It is posted before Store.
 	StoreEpoch atomic.Uint64
 	// Pins and Accuses are posted by the gateway.

@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// To wake a thread takes about as long as shortSpin at best, so that is how long everybody looks for what they await before they sleep.
-// But Go wakes threads one after another, and in a virtual machine the seventh may come after 2 ms. So in a hurry helpers look for longSpin.
-const shortSpin, longSpin = 60 * time.Microsecond, 2 * time.Millisecond
+// To wake a thread takes about as long as callerSpin at best, so that is how long the caller looks for its helpers' end before it sleeps.
+// Its core is then free for a helper that has lost its own.
+const callerSpin = 60 * time.Microsecond
 
 // Crew is some helpers. One goroutine at a time may use it.
 type Crew struct {
@@ -37,12 +37,9 @@ const closed = 1 << 30
 
 // Run calls work(0), and beside it work(1) to work(threads-1). It leaves out those that have not begun when work(0) returns,
 // so a machine with no idle core does not keep it waiting. It returns when all that began have ended.
-// hurry says that more work is about to follow, and is worth some idle time of the helpers.
-func (c *Crew) Run(threads int, hurry bool, work func(thread int)) {
-	t := &task{work: work, spin: shortSpin}
-	if hurry {
-		t.spin = longSpin
-	}
+// The helpers then look for more work for a time, before they sleep.
+func (c *Crew) Run(threads int, awake time.Duration, work func(thread int)) {
+	t := &task{work: work, spin: awake}
 	for i := range threads - 1 {
 		h := c.helper(i)
 		h.next.Store(t)
@@ -53,7 +50,7 @@ func (c *Crew) Run(threads int, hurry bool, work func(thread int)) {
 	}
 	work(0)
 	if t.state.Or(closed) != 0 {
-		spin(min(t.spin, 4*shortSpin), func() bool { return t.state.Load() == closed && len(c.ended) > 0 })
+		spin(max(callerSpin, t.spin/4), func() bool { return t.state.Load() == closed && len(c.ended) > 0 })
 		t.asleep.Store(len(c.ended) == 0)
 		<-c.ended
 	}
@@ -89,7 +86,9 @@ func (h *helper) serve(thread int, ended chan<- struct{}) {
 				}
 			}
 			// The kernel may have put this thread on the very core of the one that it waits for.
-			spin(t.spin, func() bool { yieldCore(); return h.next.Load() != nil })
+			if t.spin > 0 {
+				spin(t.spin, func() bool { yieldCore(); return h.next.Load() != nil })
+			}
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestRunOutlastsAllWhoBegan(t *testing.T) {
@@ -13,7 +14,7 @@ func TestRunOutlastsAllWhoBegan(t *testing.T) {
 		const pieces = 64
 		var taken atomic.Int32
 		threads, done := 1+round%5, make([]int, 5)
-		c.Run(threads, round%100 == 0, func(thread int) {
+		c.Run(threads, time.Duration(round%3)*20*time.Microsecond, func(thread int) {
 			for taken.Add(1) <= pieces {
 				done[thread]++
 			}
@@ -34,7 +35,7 @@ func TestEveryHelperComesIfItIsWaitedFor(t *testing.T) {
 	for range 200 {
 		var all sync.WaitGroup
 		all.Add(4)
-		c.Run(4, false, func(int) {
+		c.Run(4, 0, func(int) {
 			all.Done()
 			all.Wait()
 		})

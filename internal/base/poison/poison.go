@@ -19,7 +19,7 @@ const Byte = 0xDB
 var on atomic.Bool
 
 func init() {
-	isBenchmark := slices.ContainsFunc(os.Args, func(arg string) bool { return strings.HasPrefix(arg, "-test.bench=") })
+	isBenchmark := slices.ContainsFunc(os.Args, func(arg string) bool { return arg == "-test.bench" || strings.HasPrefix(arg, "-test.bench=") })
 	on.Store(built || testing.Testing() && !isBenchmark)
 }
 

@@ -1,6 +1,9 @@
 package recent
 
-import "tidewater/internal/base/poison"
+import (
+	"tidewater/internal/base/poison"
+	"tidewater/internal/base/prefetch"
+)
 
 // Arena copies small slices with few allocations. The zero value is ready.
 type Arena struct {
@@ -23,6 +26,11 @@ func (a *Arena) Copy(b []byte) []byte {
 	start := len(a.chunk)
 	a.chunk, a.size = append(a.chunk, b...), a.size+len(b)
 	return a.chunk[start:len(a.chunk):len(a.chunk)]
+}
+
+// Warm asks for the memory of the next few copies.
+func (a *Arena) Warm() {
+	prefetch.ToWrite(a.chunk[len(a.chunk):min(len(a.chunk)+firstChunk, cap(a.chunk))])
 }
 
 // Size returns the bytes copied since the last Reset.

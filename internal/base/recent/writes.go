@@ -8,9 +8,11 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/wire"
 )
@@ -66,6 +68,10 @@ type Writes struct {
 	}
 	// unlinked are the records that AddLater has left off their chains by hash, oldest first.
 	unlinked []slot
+	// usualBytes and usualSlots are what arena and slots grow to at least. So it is whoever adds that waits for the memory, and not New's caller.
+	usualBytes, usualSlots int
+	// lent says that a Row has been given out, which may point into arena for as long as its taker likes.
+	lent atomic.Bool
 }
 
 type slot struct{ tag, at uint32 }
@@ -120,13 +126,27 @@ const (
 
 var le = binary.LittleEndian
 
-// New returns an empty set, with room for about as much as like holds if that is not nil.
+// New returns an empty set, which will make room for about as much as like holds if that is not nil.
 func New(like *Writes) *Writes {
-	size, slots := 0, minSlots
+	w := &Writes{arena: make([]byte, 1), slots: make([]slot, minSlots), tables: map[keys.Table]*partitions{}}
 	if like != nil && like.Size() < maxUsualSize {
-		size, slots = like.Size(), max(minSlots, 1<<bits.Len(uint(2*like.used+like.used/4)))
+		w.usualBytes, w.usualSlots = like.Size()+like.Size()/8, 1<<bits.Len(uint(2*like.used+like.used/4))
 	}
-	return &Writes{arena: make([]byte, 1, 1+size+size/8), slots: make([]slot, slots), tables: map[keys.Table]*partitions{}}
+	return w
+}
+
+// Inherit gives an empty set the memory of one that will not be used again, if that is of about the right size and no Row points into it.
+// A busy adjudicator's sets would otherwise be a third of its node's garbage.
+func (w *Writes) Inherit(old *Writes) {
+	if size := cap(old.arena); !old.lent.Load() && w.usualBytes/9*8 <= size && size <= 2*w.usualBytes {
+		poison.Bytes(old.arena[1:])
+		w.arena = old.arena[:1]
+	}
+	if w.usualSlots <= len(old.slots) && len(old.slots) <= 2*w.usualSlots {
+		w.slots = old.slots
+		clear(w.slots)
+	}
+	old.arena, old.slots = nil, nil
 }
 
 // Size returns the bytes that the records take.
@@ -164,6 +184,11 @@ func (w *Writes) Expect(writes []keys.Write) {
 	for i := range writes {
 		bytes += len(writes[i].Key) + len(writes[i].Value)
 	}
+	w.Reserve(count, bytes)
+}
+
+// Reserve is Expect for so many writes, whose keys and values have so many bytes.
+func (w *Writes) Reserve(count, bytes int) {
 	if bytes += count * atKey; bytes <= usualCommit {
 		return
 	}
@@ -228,7 +253,7 @@ func (w *Writes) linkAll() {
 // link puts a record on the chain of its hash.
 func (w *Writes) link(added slot) {
 	if 2*w.used >= len(w.slots) {
-		w.resize(2 * len(w.slots))
+		w.resize(max(2*len(w.slots), w.usualSlots))
 	}
 	s, record := w.slot(added.tag), w.arena[added.at:]
 	if s.at == 0 {
@@ -253,7 +278,7 @@ func (w *Writes) appendRecord(key keys.Key, version clock.Timestamp, value []byt
 		if at < maxUsualSize/2 {
 			more += at // append would copy a large commit's rows five times over.
 		}
-		w.arena = slices.Grow(w.arena, more)
+		w.arena = slices.Grow(w.arena, max(more, w.usualBytes-at))
 	}
 	w.arena = w.arena[:at+size]
 	record, partition := w.arena[at:], w.partitionsOf(key.Table()).claim(key.Bucket())
@@ -302,12 +327,20 @@ func (w *Writes) row(at uint32) Row {
 	return row
 }
 
+// lend comes before a Row is given out. Several readers may call it at once.
+func (w *Writes) lend(row Row) Row {
+	if !w.lent.Load() {
+		w.lent.Store(true)
+	}
+	return row
+}
+
 // Get returns the key's newest version that is not above upTo.
 func (w *Writes) Get(key keys.Key, hash uint64, upTo clock.Timestamp) (Row, bool) {
 	w.Settle()
 	for at := w.slot(uint32(hash >> 32)).at; at != 0; at = le.Uint32(w.arena[at+atNextByHash:]) {
 		if row := w.row(at); row.Version <= upTo && bytes.Equal(row.Key, key) {
-			return row, true
+			return w.lend(row), true
 		}
 	}
 	return Row{}, false
@@ -342,7 +375,7 @@ func (w *Writes) InSpan(span keys.Span, buckets keys.Set, after, upTo clock.Time
 		}
 		for bucket := range buckets.Each() {
 			for at := table.head(bucket).at; w.partitionNewest(at) > after; at = le.Uint32(w.arena[at+atNextInPartition:]) {
-				if row := w.row(at); after < row.Version && row.Version <= upTo && span.Contains(row.Key) && !yield(row) {
+				if row := w.row(at); after < row.Version && row.Version <= upTo && span.Contains(row.Key) && !yield(w.lend(row)) {
 					return
 				}
 			}
@@ -355,7 +388,7 @@ func (w *Writes) All() iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		for at := 1; at < len(w.arena); {
 			row := w.row(uint32(at))
-			if at += atKey + len(row.Key) + len(row.Value); !yield(row) {
+			if at += atKey + len(row.Key) + len(row.Value); !yield(w.lend(row)) {
 				return
 			}
 		}

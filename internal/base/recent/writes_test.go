@@ -3,6 +3,7 @@ package recent
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -60,6 +61,37 @@ func TestWritesAgreeWithAList(t *testing.T) {
 	}
 	if got := maps.Collect(w.Partitions()); !maps.Equal(got, partitions) {
 		t.Errorf("the partitions are %v, want %v", got, partitions)
+	}
+}
+
+func TestMemoryIsInheritedUnlessARowPointsIntoIt(t *testing.T) {
+	key := keys.Append(nil, keys.FirstUserTable, []byte{1})
+	fill := func(w *Writes, value string) *Writes {
+		for version := range clock.Timestamp(1000) {
+			w.Add(key, key.Hash(), version+1, []byte(value))
+		}
+		return w
+	}
+	first := func(rows iter.Seq[Row]) Row { return slices.Collect(rows)[0] }
+	for name, read := range map[string]func(*Writes) Row{
+		"none":   nil,
+		"Get":    func(w *Writes) Row { row, _ := w.Get(key, key.Hash(), 1); return row },
+		"InSpan": func(w *Writes) Row { return first(w.InSpan(keys.Span{Table: key.Table()}, keys.All, 0, 1)) },
+		"All":    func(w *Writes) Row { return first(w.All()) },
+	} {
+		old := fill(New(nil), "old")
+		old = fill(New(old), "old")
+		next, memory, kept := New(old), &old.arena[0], Row{Value: []byte("old")}
+		if read != nil {
+			kept = read(old)
+		}
+		next.Inherit(old)
+		if _, found := next.Get(key, key.Hash(), 1); found {
+			t.Errorf("%s: the new set has a row of the old", name)
+		}
+		if fill(next, "new"); string(kept.Value) != "old" || (memory == &next.arena[0]) != (read == nil) {
+			t.Errorf("%s: the row has become %q, and whether its memory is used again is %v", name, kept.Value, memory == &next.arena[0])
+		}
 	}
 }
 

@@ -31,12 +31,24 @@ const (
 	TypedPrograms
 	// FlatPrograms run calls in place of SQL's runner. A routine asks for each call, and if forced tries however often they give up.
 	FlatPrograms
+	// FusedPrograms run calls in place of flat ones, and are asked for in the same way.
+	FusedPrograms
+
+	// Trailing leaves it to another goroutine to index a commit in the history. An adjudicator asks for each, and at each hand-off.
+	Trailing
 
 	// Threads decide a batch together.
 	Threads
 
 	// HeirTables let an adjudicator begin with rows in memory. A process asks once for each epoch.
 	HeirTables
+	// Filters tell a table of rows that a key has no row. Outlines spare them a scan, and PackedPages make any scan cheaper.
+	Filters
+	Outlines
+	PackedPages
+
+	// Gathering lets a store leave its newest writes unsorted until somebody reads.
+	Gathering
 
 	count
 )
@@ -51,10 +63,18 @@ var names = [count]string{
 
 	TypedPrograms: "typed",
 	FlatPrograms:  "flat",
+	FusedPrograms: "fused",
+
+	Trailing: "trailing",
 
 	Threads: "threads",
 
-	HeirTables: "heirs",
+	HeirTables:  "heirs",
+	Filters:     "filters",
+	Outlines:    "outlines",
+	PackedPages: "packed",
+
+	Gathering: "gathering",
 }
 
 func (s Shortcut) String() string { return names[s] }

@@ -48,6 +48,9 @@ func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 // Buffer returns what has been written, or what is still to be read.
 func (c *Codec) Buffer() []byte { return c.buf[c.read:] }
 
+// Print has an encoding Codec's next value written by a function that appends it. It is Scan's opposite.
+func (c *Codec) Print(appendTo func(dst []byte) []byte) { c.buf = appendTo(c.buf) }
+
 // Decoding reports whether the Codec reads.
 func (c *Codec) Decoding() bool { return c.decoding }
 

@@ -49,6 +49,8 @@ func (b Batch) RunSeed(seed uint64, trace Trace) Result {
 	}, story)
 }
 
+const crowdedOneIn = 11
+
 func (b Batch) draw(seed uint64, random *rand.Rand) (s shape) {
 	switch {
 	case b.Lasting, b.Operator:
@@ -60,6 +62,8 @@ func (b Batch) draw(seed uint64, random *rand.Rand) (s shape) {
 	}
 	if isCrossed(seed) {
 		s.cross(random)
+	} else if seed%crowdedOneIn == 0 {
+		s.crowd(random)
 	}
 	return s
 }

@@ -6,7 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tidewater/internal/base/budget"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/outline"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/store"
 )
 
@@ -56,7 +60,11 @@ func (e *engine) setAside() {
 	e.renew(nil)
 }
 
+func (e *engine) SetBudget(*budget.Budget) {}
+
 func (e *engine) SetShortOfRoom(bool) {}
+
+func (e *engine) SetFormat(wire.Format) {}
 
 func (e *engine) Reclaiming() bool { return false }
 
@@ -127,6 +135,21 @@ func (s snapshot) Iterate(start, end []byte) (store.Iterator, error) {
 	it := &iterator{all: s.rows, bad: s.engine.bad}
 	it.SetBounds(start, end)
 	return it, nil
+}
+
+// Census has few ranges, so that it covers keys that have no row too.
+func (s snapshot) Census(of keys.Table, _ int) (census outline.Census, whole bool, err error) {
+	const ranges = 8
+	if s.engine.corrupt {
+		return census, false, errCorrupt
+	}
+	for _, row := range s.rows {
+		if keys.Key(row.key).Table() == of {
+			census.Keys++
+			census.Add(row.key, ranges)
+		}
+	}
+	return census, true, nil
 }
 
 type iterator struct {

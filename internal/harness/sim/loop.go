@@ -28,9 +28,18 @@ type loop struct {
 	waitingSince, leastDelay time.Duration
 	// costPerByte is for how long each byte of a stream keeps the core busy, and costPerRerun each transaction that it runs.
 	costPerByte, costPerRerun time.Duration
+	// read has the packets that have been paid for. A stream drops a second copy unread.
+	read map[packetID]bool
 	// due is when the core wants to run, and alarm when the next timer in the queue goes off, or 0.
 	due, alarm      time.Duration
 	onWake, onAlarm func()
+}
+
+type packetID struct {
+	from  cluster.Process
+	part  actor.Part
+	epoch cluster.EpochNumber
+	seq   uint64
 }
 
 type mail struct {
@@ -70,7 +79,7 @@ func (l *loop) run() {
 	l.busyUntil = max(l.busyUntil, l.now)
 	for _, m := range batch {
 		if packet, ok := m.message.(*transport.Packet); ok {
-			l.busyUntil += time.Duration(len(packet.Data)) * l.costPerByte
+			l.busyUntil += l.costOf(m.from, packet)
 		}
 	}
 	if delay := l.busyUntil - l.waitingSince; len(batch) > 0 && (l.leastDelay == 0 || delay < l.leastDelay) {
@@ -97,6 +106,18 @@ func (l *loop) run() {
 		l.served = true
 		l.tempt(l.machine)
 	}
+}
+
+func (l *loop) costOf(from cluster.Process, p *transport.Packet) time.Duration {
+	id := packetID{from, p.From, p.Epoch, p.Seq}
+	if l.costPerByte == 0 || len(p.Data) == 0 || l.read[id] {
+		return 0
+	}
+	if l.read == nil {
+		l.read = map[packetID]bool{}
+	}
+	l.read[id] = true
+	return time.Duration(len(p.Data)) * l.costPerByte
 }
 
 // measure implements node.Parts.Measure. Sessions take no time here, so only cores can be busy.

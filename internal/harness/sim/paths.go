@@ -78,6 +78,7 @@ func (p *process) count() {
 	p.reached["the table of rows knew a key"] += int(a.Rows.Hits.Load())
 	p.reached["the table of rows evicted one"] += int(a.Rows.Evicted.Load())
 	p.reached["a row was scanned for the table of rows"] += int(a.Rows.Scanned.Load())
+	p.reached["a filter was given the stores' outline"] += int(a.Rows.Outlined.Load())
 	p.reached["a table had a filter for absent keys"] += int(a.Rows.Filters.Load())
 	p.reached["the copies of a row were compared"] += int(p.cores.Verifier.Counters.Rows.Load())
 	if p.board.Comparison.Load().Whole != 0 {

@@ -10,16 +10,6 @@ import (
 
 var crowdedSeeds = flag.Uint64("crowded-seeds", 12, "how many runs of each kind TestCrowdedRanges makes")
 
-// crowd gives a shape one adjudicator, whose threads have many transactions at a time. Those of a drawn run seldom have more than two.
-func crowd(s shape, random *rand.Rand) shape {
-	s.settings.Adjudicators, s.settings.Placement = 1, "auto"
-	s.ranges, s.gathering = oneOf(random, 2, 3, 4, 8), oneOf(random, 15*ms, 30*ms)
-	s.clientsPerNode = max(s.clientsPerNode, 24/(s.nodes[0]+s.nodes[1]+s.nodes[2]))
-	s.length, s.think, s.leaps = min(s.length, 3*time.Second), 5*ms, false
-	s.gap, s.calm = max(s.gap, 2*time.Second), false
-	return s
-}
-
 func TestCrowdedRanges(t *testing.T) {
 	t.Parallel()
 	for name, draw := range map[string]func(*rand.Rand) shape{"steps": drawShape, "sql": drawSQLShape} {
@@ -27,7 +17,7 @@ func TestCrowdedRanges(t *testing.T) {
 			t.Parallel()
 			spoiled := 0
 			for seed := range *crowdedSeeds {
-				result := run(seed, Trace{}, func(random *rand.Rand) shape { return crowd(draw(random), random) }, (*world).randomStory)
+				result := run(seed, Trace{}, func(random *rand.Rand) shape { s := draw(random); s.crowd(random); return s }, (*world).randomStory)
 				if result.Violation != nil {
 					t.Errorf("seed %d: %v", seed, result.Violation)
 				}
@@ -53,7 +43,7 @@ func TestThreadsLeaveALockedRowAlone(t *testing.T) {
 			s.submitCall(m, credit(1)), s.submitCall(m, step{kind: lock, row: 1}, credit(3)), s.submit(m, request{steps: []step{credit(1)}}),
 		}
 		s.typedCall(m, credit(2), step{kind: get, row: 1})
-		s.expect(!holder.over && s.adjudicator().counters().InStretches.Load() > 0, "a call that only reads the row commits in a stretch")
+		s.expect(!holder.over && s.adjudicator().counters().InRounds.Load() > 0, "a call that only reads the row commits in a round")
 		released := s.gets(holder, "").Commit
 		for _, op := range others {
 			s.expect(s.gets(op, "").Commit > released, "%v commits after the holder", op)

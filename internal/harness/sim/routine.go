@@ -32,6 +32,9 @@ type routine struct {
 	// log has the writes of the running call in the order made.
 	log    []keys.Write
 	locked []locks.Lock
+	// uses counts the reads and writes of each key, and deltas are as in Commutative.
+	uses   map[string]int
+	deltas map[string][]byte
 }
 
 // workPerStep makes all but the shortest programs costly, so that two of them use up a turn.
@@ -48,10 +51,10 @@ func (r *routine) decode(arguments []byte) (p program, ok bool) {
 	return p, err == nil && !slices.ContainsFunc(p.steps, func(s step) bool { return s.kind == grab || s.kind == lockAs || s.kind == migrate })
 }
 
-func (r *routine) Keys(arguments []byte, want func(keys.Key)) {
+func (r *routine) Keys(arguments []byte, l *keys.List) {
 	p, _ := r.decode(arguments)
 	for _, s := range p.steps {
-		want(rowKey(cardTable, s.row))
+		l.Add(rowKey(cardTable, s.row), nil)
 	}
 }
 
@@ -70,13 +73,18 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 			r.schema = schema
 		}
 	}
-	r.source, r.log, r.locked = source, nil, nil
+	r.source, r.log, r.locked, r.uses, r.deltas = source, nil, nil, map[string]int{}, map[string][]byte{}
 	answer, commit, err := p.run(r, nil, func() {})
 	if err != nil || !commit {
 		return nil
 	}
 	result := &adjudicator.Result{Answer: answer, Locked: r.locked, Work: work}
 	for i, w := range r.log {
+		if delta := r.deltas[string(w.Key)]; delta != nil && r.uses[string(w.Key)] == 2 {
+			w.Op, result.Deltas = keys.Update, append(result.Deltas, adjudicator.Delta{Write: len(result.Writes), Code: delta})
+			result.Writes = append(result.Writes, w)
+			continue
+		}
 		existed := source.Get(w.Key) != nil
 		switch {
 		case slices.ContainsFunc(r.log[i+1:], func(later keys.Write) bool { return bytes.Equal(later.Key, w.Key) }), w.Value == nil && !existed:
@@ -92,7 +100,7 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 }
 
 func (r *routine) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	if mode == txn.ForUpdate {
+	if r.uses[string(key)]++; mode == txn.ForUpdate {
 		r.locked = append(r.locked, locks.Lock{Mode: locks.Exclusive, Key: key})
 	}
 	for _, w := range slices.Backward(r.log) {
@@ -128,12 +136,13 @@ func (r *routine) Scan(span keys.Span, options txn.ScanOptions, visit func(keys.
 }
 
 func (r *routine) Write(op keys.Op, key keys.Key, value []byte) error {
+	r.uses[string(key)]++
 	r.log = append(r.log, keys.Write{Op: op, Key: key, Value: value})
 	return nil
 }
 
-func (r *routine) Rely([]keys.Definition)         {}
-func (r *routine) Updated(keys.ColumnMask)        {}
-func (r *routine) Commutative(keys.Key, []byte)   {}
-func (r *routine) Savepoint() txn.Savepoint       { return txn.Savepoint(len(r.log)) }
-func (r *routine) RollbackTo(point txn.Savepoint) { r.log = r.log[:point] }
+func (r *routine) Rely([]keys.Definition)                 {}
+func (r *routine) Updated(keys.ColumnMask)                {}
+func (r *routine) Commutative(key keys.Key, delta []byte) { r.deltas[string(key)] = delta }
+func (r *routine) Savepoint() txn.Savepoint               { return txn.Savepoint(len(r.log)) }
+func (r *routine) RollbackTo(point txn.Savepoint)         { r.log = r.log[:point] }

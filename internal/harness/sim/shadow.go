@@ -3,10 +3,14 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/outline"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/lsm"
 	"tidewater/internal/storage/store"
 )
@@ -22,8 +26,9 @@ type shadowed struct {
 	db   *lsm.DB
 	disk *vfs.MemFS
 	// rows is the engine's version that db has.
-	rows    table
-	machine *machine
+	rows     table
+	machine  *machine
+	censuses atomic.Bool
 }
 
 // openEngine returns the engine for a new process.
@@ -56,12 +61,14 @@ func (s *shadowed) follow() {
 }
 
 func (s *shadowed) open(disk *vfs.MemFS) error {
-	db, err := lsm.Open(lsm.Options{FS: disk, Dir: "store", CacheBytes: 64 << 10, TableBytes: 1 << 10, Prefix: store.PrefixOf, Report: mustSucceed, Inline: true})
+	db, err := lsm.Open(lsm.Options{FS: disk, Dir: "store", CacheBytes: 64 << 10, TableBytes: 1 << 10, Prefix: store.PrefixOf, Report: mustSucceed, Censuses: &s.censuses, Inline: true})
 	if err == nil {
 		s.db, s.disk = db, disk
 	}
 	return err
 }
+
+func (s *shadowed) SetFormat(f wire.Format) { s.censuses.Store(f >= wire.Format12) }
 
 func (s *shadowed) Flush() error {
 	s.follow()
@@ -134,6 +141,22 @@ func (s shadowedSnapshot) Iterate(start, end []byte) (store.Iterator, error) {
 		return nil, err
 	}
 	return shadowedIterator{it, s.shadow.Iterate(start, end)}, nil
+}
+
+// Census is that of the sorted runs, which must cover each of the engine's rows.
+func (s shadowedSnapshot) Census(of keys.Table, _ int) (outline.Census, bool, error) {
+	const rowsAtOnce = 32
+	if _, _, err := s.Snapshot.Census(of, 0); err != nil {
+		return outline.Census{}, false, err
+	}
+	census, whole, err := s.shadow.Census(of, rowsAtOnce)
+	mustSucceed(err)
+	for _, row := range s.Snapshot.(snapshot).rows {
+		if key := keys.Key(row.key); whole && key.Table() == of && !census.Covers(key.Columns()) {
+			panic(fmt.Sprintf("the outline of the sorted runs leaves out %x", key))
+		}
+	}
+	return census, whole, nil
 }
 
 type shadowedIterator struct {

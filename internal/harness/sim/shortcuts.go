@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -19,6 +20,21 @@ func (s *shape) beSteady(random *rand.Rand) {
 	s.rounds, s.gathering = oneOf(random, 2*ms, 20*ms), oneOf(random, 0, 15*ms)
 	s.clientsPerNode = max(2, 15/(s.nodes[0]+s.nodes[1]+s.nodes[2]))
 	s.length, s.think, s.gap = min(s.length, 5*time.Second), 20*ms, max(s.gap, 2*time.Second)
+}
+
+// crowd gives a shape one adjudicator, whose threads have many calls at a time. Those of another drawn run seldom have more than two.
+func (s *shape) crowd(random *rand.Rand) {
+	s.settings.Adjudicators, s.settings.Placement = 1, "auto"
+	s.ranges, s.gathering = oneOf(random, 2, 3, 4, 8), oneOf(random, 15*ms, 30*ms)
+	s.clientsPerNode = max(s.clientsPerNode, 24/(s.nodes[0]+s.nodes[1]+s.nodes[2]))
+	s.length, s.think, s.leaps = min(s.length, 3*time.Second), 5*ms, false
+	s.gap, s.calm = max(s.gap, 2*time.Second), false
+	s.shortcuts[shortcut.Calls], s.shortcuts[shortcut.Threads] = shortcut.Forced, oneOf(random, shortcut.Forced, shortcut.Forced, shortcut.Random)
+	if s.sqlShape == nil {
+		s.steps, s.calling, s.interactive = append(s.steps, tally, tally), max(s.calling, 0.7), min(s.interactive, 0.2)
+	} else {
+		s.steady, s.protocols, s.rounds = max(s.steady, 0.85), []protocol{prepared}, cmp.Or(s.rounds, 2*ms)
+	}
 }
 
 // repeatSomething sends one statement by itself.

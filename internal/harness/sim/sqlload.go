@@ -76,6 +76,12 @@ var ferrolink = &application{
 		func(c *connection) statement {
 			return sql("UPDATE fares SET price = price + 1 WHERE id = $1"+oneOf(c.rand, "", " RETURNING price"), c.rand.IntN(2))
 		},
+		func(c *connection) statement { // These stay near their limits.
+			return sql("UPDATE fares SET price = "+oneOf(c.rand, "price + 60 WHERE price + 60 <= 300", "price - 60 WHERE price > 180")+" AND id = $1", c.rand.IntN(2))
+		},
+		func(c *connection) statement { // It looks at what it adds to.
+			return sql("UPDATE fares SET price = price + (SELECT price % 3 + 1 FROM fares WHERE id = $1) WHERE id = $1", c.rand.IntN(2))
+		},
 		func(c *connection) statement { // At most one card is blocked, which invites write skew.
 			return sql("UPDATE cards SET blocked = NOT EXISTS (SELECT FROM cards WHERE blocked) WHERE id = $1 RETURNING blocked", c.row())
 		},

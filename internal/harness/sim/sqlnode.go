@@ -42,5 +42,5 @@ func (p *process) newRunner() adjudicator.Runner {
 // adjudicatorThreads has the core take the threads' steps itself, in a seeded order. In a drawn run each process has a number of its own.
 func (p *process) adjudicatorThreads() adjudicator.Threads {
 	random := rand.New(rand.NewPCG(uint64(p.board.Self.Boot), 2))
-	return adjudicator.Threads{Count: cmp.Or(p.ranges, oneOf(random, 1, 2, 3, 8)), NewRunner: p.newRunner}
+	return adjudicator.Threads{Count: cmp.Or(p.ranges, oneOf(random, 1, 2, 3, 8))}
 }

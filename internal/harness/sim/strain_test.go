@@ -11,10 +11,11 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/cpuwait"
 	"tidewater/internal/base/knownbug"
+	"tidewater/internal/transport"
 	"tidewater/internal/txn"
 )
 
-// The scripts of this file show open bugs that were first seen on busy machines or narrow links. Each has its page in journal/bugs.
+// The scripts of this file show bugs that were first seen on busy machines or narrow links. Each has its page in journal/bugs.
 
 // promisedPause is the longest wait that is promised for any fault.
 const promisedPause = 3 * time.Second
@@ -109,7 +110,6 @@ func TestRollingRestartLeavesTheAdjudicatorItsRows(t *testing.T) {
 // Every adjudicator is equally slow, and keeps up with the load until the fault.
 func TestFaultNearPeakKeepsThePromisedPause(t *testing.T) {
 	t.Parallel()
-	var evidence error
 	script(t, func(s *stage) {
 		for _, m := range s.machines {
 			m.process.loops[actor.Adjudicator].costPerByte = 30 * time.Microsecond
@@ -120,20 +120,19 @@ func TestFaultNearPeakKeepsThePromisedPause(t *testing.T) {
 		s.runFor(3 * time.Second)
 		s.expect(fares.longest < 200*ms && fares.count("") == len(fares.sent), "the load is held, but a fare took %v", fares.longest)
 		s.central.kill()
-		s.runFor(8 * time.Second)
+		s.runFor(7 * time.Second)
+		s.expect(fares.longest < promisedPause, "the pause is as promised, but a fare took %v", fares.longest)
+		fares.longest = 0
+		s.runFor(time.Second)
 		fares.ended = true
 		s.runFor(12 * time.Second)
-		if fares.longest > promisedPause {
-			evidence = fmt.Errorf("a fare took %v", fares.longest)
-		}
+		s.expect(fares.longest < 300*ms && fares.count("") == len(fares.sent), "the backlog is gone, and none was refused, but a fare took %v", fares.longest)
 		s.startAll()
 	})
-	knownbug.Always(t, "fault-near-peak-leaves-a-backlog", evidence)
 }
 
 func TestFailOverDoesNotWaitForASiteThatCopiesItsRows(t *testing.T) {
 	t.Parallel()
-	var evidence error
 	script(t, func(s *stage) {
 		c := s.connect(s.central)
 		c.run("CREATE TABLE t (id int PRIMARY KEY, v text)")
@@ -142,17 +141,17 @@ func TestFailOverDoesNotWaitForASiteThatCopiesItsRows(t *testing.T) {
 		}
 		s.runFor(35 * time.Second)
 		link := s.shareLinks(250<<10, [2]*machine{s.east, s.central}, [2]*machine{s.west, s.east})
+		link.addClass(s.central, s.east, transport.Bulk)
+		link.addClass(s.west, s.east, transport.Bulk)
 		west := s.connect(s.west)
 		west.run("INSERT INTO t VALUES (-2)")
 		s.wipe(s.east)
 		s.runFor(10 * time.Second)
 		s.central.kill()
 		began := s.now
-		if err := west.send("INSERT INTO t VALUES (-1)").await().last.err; s.now-began > promisedPause {
-			evidence = fmt.Errorf("a commit was answered after %v, with the error %v", s.now-began, err)
-		}
+		err := west.send("INSERT INTO t VALUES (-1)").await().last.err
+		s.expect(err == nil && s.now-began < promisedPause, "commits go on, but one was answered after %v, with the error %v", s.now-began, err)
 		link.bytesPerSecond = wideRate
 		s.startAll()
 	}, withSQL, coarse)
-	knownbug.Always(t, "fail-over-waits-for-a-copy", evidence)
 }

@@ -20,21 +20,25 @@ var countedWays = []struct {
 
 	{"a call was committed by its routine", func(p *process) uint64 { return p.cores.Adjudicator.Counters.TypedCalls.Load() }},
 	{"a call was committed by a flat program", func(p *process) uint64 { return p.cores.Adjudicator.Counters.FlatCalls.Load() }},
+	{"a call was committed by a fused program", func(p *process) uint64 { return p.cores.Adjudicator.Counters.FusedCalls.Load() }},
+	{"the history was indexed in the background", func(p *process) uint64 { return p.cores.Adjudicator.Counters.HandedOff.Load() }},
 	{"SQL was committed with typed programs on", func(p *process) uint64 { return p.sqlCommitsUnder(shortcut.Usual, shortcut.Forced) }},
 	{"SQL was committed by closures alone", func(p *process) uint64 { return p.sqlCommitsUnder(shortcut.Off) }},
 	{"a call took the ordinary way", func(p *process) uint64 { return p.cores.Adjudicator.Counters.OrdinaryCalls.Load() }},
 	{"a call was not decided, and its gateway went on", func(p *process) uint64 { return p.cores.Gateway.Counters.CallsSentBack.Load() }},
 
-	{"several ranges decided at once", func(p *process) uint64 { return p.cores.Adjudicator.Counters.InStretches.Load() }},
+	{"several ranges decided at once", func(p *process) uint64 { return p.cores.Adjudicator.Counters.InRounds.Load() }},
+	{"one range added to the write of another", func(p *process) uint64 { return p.cores.Adjudicator.Counters.Summed.Load() }},
 	{"one range spoiled the attempt of another", func(p *process) uint64 { return p.cores.Adjudicator.Counters.Spoiled.Load() }},
 	{"threads that come and go decided a commit", func(p *process) uint64 {
 		if p.shortcuts[shortcut.Threads] != shortcut.Random {
 			return 0
 		}
-		return p.cores.Adjudicator.Counters.InStretches.Load()
+		return p.cores.Adjudicator.Counters.InRounds.Load()
 	}},
 
 	{"an adjudicator began with a warm table of rows", func(p *process) uint64 { return p.cores.Adjudicator.Counters.Rows.Inherited.Load() }},
+	{"a store gathered writes before it sorted them", func(p *process) uint64 { return p.cores.Gathered.Load() }},
 	{"a commit was run again as a spot check", func(p *process) uint64 { return p.cores.Gateway.Counters.SpotChecks.Load() }},
 }
 

@@ -31,10 +31,12 @@ type narrowStream struct {
 }
 
 // add takes a link's messages from the network, which has no width, and delivers them itself.
-func (b *bottleneck) add(from, to *machine) {
+func (b *bottleneck) add(from, to *machine) { b.addClass(from, to, transport.Normal) }
+
+func (b *bottleneck) addClass(from, to *machine, class transport.Class) {
 	n := &narrowStream{from: from, to: to}
 	b.hinder(hindrance{from: only(from), to: only(to), loss: 1, only: func(e *transport.Envelope) bool {
-		if transport.ClassOf(e.Message) != transport.Normal {
+		if transport.ClassOf(e.Message) != class {
 			return false
 		}
 		n.queued = append(n.queued, e)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,6 +65,8 @@ type Cores struct {
 	Adjudicator *adjudicator.Adjudicator
 	Gateway     *txn.Gateway
 	Verifier    *verify.Verifier
+	// Gathered is that of the store.
+	Gathered *atomic.Uint64
 
 	control *control.Control
 	logs    *commitlog.Logs
@@ -93,6 +96,7 @@ func Assemble(p Parts) (*Cores, error) {
 	if c.engine, err = p.OpenEngine(); err != nil {
 		return nil, err
 	}
+	c.engine.SetBudget(&p.Board.Budget)
 	if err = commitlog.SyncDir(p.FS, p.Dir); err == nil {
 		c.store, err = store.Open(p.Env(actor.Frontier), c.engine, cluster.Forever) // The follower learns how long names live.
 	}
@@ -112,7 +116,7 @@ func Assemble(p Parts) (*Cores, error) {
 		return nil, errors.Join(err, c.close())
 	}
 	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile, p.Summarize)
-	c.Verifier = follower.Verifier()
+	c.Verifier, c.Gathered = follower.Verifier(), &c.store.Gathered
 	c.Verifier.SetPace(p.VerifyPace)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
 	c.Adjudicator.RowLimits, c.Adjudicator.Threads = p.RowLimits, p.Threads

@@ -3,7 +3,6 @@ package node
 import (
 	"log/slog"
 	"runtime"
-	"sync"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/crew"
@@ -20,16 +19,18 @@ type deciding struct {
 	logger *slog.Logger
 	crew   crew.Crew
 
-	mu          sync.Mutex
-	stopRunners []func()
+	// stopRunner ends the goroutine of the reruns.
+	stopRunner func()
 }
 
 func (d *deciding) reruns() adjudicator.Reruns {
-	return adjudicator.Reruns{Run: d.newRunner(), Open: txn.Routines(d.sql.OpenRoutine), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
+	run, stop := txn.Watched(d.logger, func() adjudicator.Runner { return txn.NewRunner(d.sql.NewRerun()) })
+	d.stopRunner = stop
+	return adjudicator.Reruns{Run: run, Open: txn.Routines(d.sql.OpenRoutine), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
 }
 
 func (d *deciding) threads(count int) adjudicator.Threads {
-	return adjudicator.Threads{Count: count, NewRunner: d.newRunner, Run: d.crew.Run}
+	return adjudicator.Threads{Count: count, Run: d.crew.Run}
 }
 
 // threadCount gives a lab's node several even if it has too few cores to gain by them, when they are what is being tested.
@@ -41,18 +42,10 @@ func threadCount(shortcuts *shortcut.Switches) int {
 	return count
 }
 
-func (d *deciding) newRunner() adjudicator.Runner {
-	run, stop := txn.Watched(d.logger, func() adjudicator.Runner { return txn.NewRunner(d.sql.NewRerun()) })
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.stopRunners = append(d.stopRunners, stop)
-	return run
-}
-
 // stop is for when the adjudicator will not be run again.
 func (d *deciding) stop() {
 	d.crew.Stop()
-	for _, stop := range d.stopRunners {
-		stop()
+	if d.stopRunner != nil {
+		d.stopRunner()
 	}
 }

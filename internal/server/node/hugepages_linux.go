@@ -12,8 +12,8 @@ import (
 //
 // The only way to name that memory is to allocate it. Fresh pieces are not touched, so they take none, and the advice outlasts them.
 var preferHugeHeap = sync.OnceFunc(func() {
-	const most, piece = 1 << 30, 16 << 20
-	pieces := make([][]byte, min(most, debug.SetMemoryLimit(-1)/8)/piece)
+	const most, piece = 2 << 30, 16 << 20
+	pieces := make([][]byte, min(most, debug.SetMemoryLimit(-1)/4)/piece)
 	for i := range pieces {
 		pieces[i] = make([]byte, piece)
 		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // The system may decline.

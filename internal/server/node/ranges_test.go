@@ -223,7 +223,7 @@ func (s *site) start(t testing.TB, ranges int, calls bool) *loopback {
 	d.board.Clock.Set(r.epoch.Start.Add(snapshotLag))
 	d.Adjudicator = adjudicator.New(d, d.board, r.reruns(t))
 	d.Threads, d.RowLimits = threads.threads(ranges), adjudicator.RowLimitsFor(1<<30)
-	d.Threads.Always, d.Threads.NewRunner = true, func() adjudicator.Runner { return neverWaiting(threads.newRunner()) }
+	d.Threads.Always = true
 	d.Handle(d.board.Self, r.epoch)
 
 	l := &loopback{site: s, decider: d, t: t, caller: s.newCaller(t, r), server: d.newServer(s.rows)}
@@ -294,7 +294,7 @@ func (l *loopback) play(count int) {
 	l.idle(2 * snapshotLag)
 }
 
-// offer makes so many transactions at the site's rate, some stretches at a time.
+// offer makes so many transactions at the site's rate, some rounds at a time.
 func (l *loopback) offer(count int) {
 	const fullTurn = 20 * time.Millisecond
 	for each := int(fullTurn.Seconds() * float64(l.rate)); count > 0; count -= each {
@@ -333,6 +333,9 @@ var rangeLoads = []struct {
 	{"tpcc", 10_000, func(t testing.TB, divisor int) *site {
 		return appSite(t, &tpcc.App{Warehouses: int64(max(10/divisor, 2)), Shrink: int64(min(10*divisor, 100))}, 20_000)
 	}},
+	{"tpcc50", 10_000, func(t testing.TB, divisor int) *site {
+		return appSite(t, &tpcc.App{Warehouses: int64(max(50/divisor, 3)), Shrink: int64(min(30*divisor, 100))}, 20_000)
+	}},
 	{"ledger", 30_000, func(t testing.TB, divisor int) *site {
 		return appSite(t, &payments.App{Wallets: int64(100_000 / divisor)}, 60_000)
 	}},
@@ -355,8 +358,8 @@ func TestRangesOnRealThreadsPassTheAudits(t *testing.T) {
 				l.play(load.count / divisor)
 				l.play(load.count / divisor)
 				s.audit(s.newReader(t))
-				if all, shared := l.Counters.Commits.Load(), l.Counters.InStretches.Load(); all < l.caller.caller.submitted*9/10 || shared < all/10 {
-					t.Errorf("of %d %s, %d committed, and %d of those in stretches", l.caller.caller.submitted, wayName(calls), all, shared)
+				if all, shared := l.Counters.Commits.Load(), l.Counters.InRounds.Load(); all < l.caller.caller.submitted*9/10 || calls && shared < all/10 {
+					t.Errorf("of %d %s, %d committed, and %d of those in rounds", l.caller.caller.submitted, wayName(calls), all, shared)
 				}
 			}
 		})
@@ -373,6 +376,9 @@ func BenchmarkRanges(b *testing.B) {
 			s := load.site(b, 1)
 			for _, calls := range []bool{true, false} {
 				for _, ranges := range []int{1, 2, 4, 8} {
+					if !calls && ranges > 1 {
+						break // Requests are the core's alone.
+					}
 					b.Run(fmt.Sprintf("%s/ranges=%d", wayName(calls), ranges), func(b *testing.B) { s.start(b, ranges, calls).time(b, load.count) })
 				}
 			}
@@ -395,7 +401,7 @@ func (l *loopback) time(b *testing.B, count int) {
 func (l *loopback) measure(b *testing.B, count int) {
 	c := &l.Counters
 	counters := map[string]interface{ Swap(uint64) uint64 }{
-		"typed": &c.TypedCalls, "flat": &c.FlatCalls, "shared": &c.InStretches, "spoiled": &c.Spoiled, "reruns": &c.Reruns, "misses": &c.Rows.Misses,
+		"typed": &c.TypedCalls, "flat": &c.FlatCalls, "fused": &c.FusedCalls, "shared": &c.InRounds, "spoiled": &c.Spoiled, "reruns": &c.Reruns, "misses": &c.Rows.Misses,
 	}
 	for _, counter := range counters {
 		counter.Swap(0)

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -214,6 +216,52 @@ func TestDeltaOfAnotherFormatIsNotApplied(t *testing.T) {
 		delta := append([]byte{w.delta[0] + byte(later)}, w.delta[1:]...)
 		if _, _, ok := types.ApplyDelta(nil, delta, w.was, w.wrote, w.was); ok != want {
 			t.Errorf("with a delta of format %d, applied is %v", delta[0], ok)
+		}
+	}
+}
+
+func TestBoundedDeltaGivesWhatRunningAgainWould(t *testing.T) {
+	db, random := newDatabase(t, `
+		CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n BETWEEN -3 AND 6), free int, d numeric(3, 1) CHECK (d > -2.5 AND 7 > d), e numeric(2, 0),
+			tens numeric(3, -1), low int, CHECK (n > low));
+		INSERT INTO t VALUES (1)`), rand.New(rand.NewPCG(1, 2))
+	draw := func(table string) {
+		if table == "plain" {
+			db.must(fmt.Sprintf("UPDATE plain SET n = %d", random.IntN(10)-3))
+			return
+		}
+		db.must(fmt.Sprintf("UPDATE t SET n = %d, free = %d, d = %d / 10.0, e = %d, tens = %d, low = -4",
+			random.IntN(10)-3, random.IntN(10)-3, random.IntN(94)-24, random.IntN(8), random.IntN(50)))
+	}
+	db.must("CREATE TABLE plain (id int PRIMARY KEY, n int CHECK (n BETWEEN -3 AND 6)); INSERT INTO plain VALUES (1)")
+	for sql, commutes := range map[string]bool{
+		"plain SET n = n + 2 WHERE": true, "plain SET n = n - 2 WHERE": true, "t SET d = d - 0.7 WHERE": true, "t SET d = d + 0.75 WHERE": true,
+		"t SET free = free - 2 WHERE free >= 2 AND": true, "t SET free = free - 1 WHERE free > 0 AND": true,
+		"t SET free = free + 2 WHERE free + 2 < 5 AND": true, "t SET free = free - id WHERE id <= free AND": true,
+		"t SET free = free - id WHERE id < free AND": true, "t SET free = free + id WHERE free > id AND": false,
+		"t SET e = e + 0.4 WHERE e + 0.4 <= 5 AND": true, "t SET e = e - 1.4 WHERE e - 1.4 >= 2 AND": true,
+		"t SET tens = tens + 14 WHERE tens + 14 <= 32 AND": false, "t SET free = free + 1 WHERE free <> 3 AND": false,
+		"t SET free = free + 1 WHERE free + 2 < 5 AND": false, "t SET n = n - 1 WHERE": false, "t SET low = low + 1 WHERE": false,
+	} {
+		table, sql, moved, bounded := strings.Fields(sql)[0], "UPDATE "+sql+" id = 1", 0, false
+		for range 80 {
+			draw(table)
+			first, err := db.watch(sql)
+			if err != nil || first.delta == nil {
+				continue
+			}
+			bounded = first.delta[0] == byte(wire.Format12)
+			draw(table)
+			again, err := db.watch(sql)
+			value, _, ok := types.ApplyDelta(nil, first.delta, first.was, first.wrote, again.was)
+			if ok && (err != nil || !bytes.Equal(value, again.wrote)) {
+				t.Fatalf("%s on %x gives %x and %v, but its delta gave %x", sql, again.was, again.wrote, err, value)
+			} else if ok {
+				moved++
+			}
+		}
+		if bounded != commutes || commutes && moved < 5 {
+			t.Errorf("the delta of %s was applied %d times, and bounded is %v", sql, moved, bounded)
 		}
 	}
 }

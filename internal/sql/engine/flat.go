@@ -2,6 +2,7 @@ package engine
 
 import (
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fused"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
@@ -58,11 +59,38 @@ func (x *Executor) Flatten(p *Plan) *Flat {
 		s.EmitAll(b, nil)
 	default:
 		s.EmitAll(b, func(enough *typed.Label) {
-			b.Step(func(f *exec.Frame) bool { return send(f, f.Slots[first:end]) }, enough)
+			b.Send(func(f *exec.Frame) bool { return send(f, f.Slots[first:end]) }, first, end, enough)
 		})
 	}
 	return &Flat{p, b.Program(), x.run.Actor}
 }
+
+// Fused returns a new fused program that does the same, or nil.
+func (f *Flat) Fused() *fused.Program {
+	var params []int
+	for _, param := range f.unit.Params {
+		params = append(params, param.Slot)
+	}
+	return f.program.Lower(&f.unit.Layout, params)
+}
+
+// HasLiterals reports whether CastLiterals does anything.
+func (p *Plan) HasLiterals() bool { return len(p.enums)+len(p.unit.Conversions) > 0 }
+
+// Tag returns that of a run which has counted so many rows.
+func (f *Flat) Tag(rows int64) Tag {
+	tag := f.tag
+	tag.Rows = rows
+	return tag
+}
+
+// BeginFused returns a frame for the ordinary code that fused programs call. It must be followed by EndFlat.
+func (x *Executor) BeginFused() *exec.Frame {
+	x.run.Flat = true
+	return x.run.Push(&noSlots)
+}
+
+var noSlots exec.Layout
 
 // Size returns the number of its instructions.
 func (f *Flat) Size() int { return f.program.Size() }
@@ -72,8 +100,7 @@ func (x *Executor) RunFlat(flat *Flat, params []types.Value, sink Sink) Tag {
 	x.run.Sink, x.run.Flat = sink, true
 	f := x.frame(flat.Plan, params)
 	flat.program.Run(f)
-	tag := flat.tag
-	tag.Rows = f.Count
+	tag := flat.Tag(f.Count)
 	x.run.Pop()
 	return tag
 }

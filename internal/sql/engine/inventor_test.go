@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -12,6 +13,8 @@ type inventor struct {
 	tables []madeTable
 	// stored is set within a definition, where no subquery may stand.
 	stored bool
+	// plain leaves out most of what a fused program gives up on.
+	plain bool
 }
 
 type madeTable struct {
@@ -58,8 +61,16 @@ func (g *inventor) maybe(n int, text string) string {
 	return ""
 }
 
+// rarely is maybe for what a plain one leaves out.
+func (g *inventor) rarely(n int, text string) string {
+	if g.plain {
+		return ""
+	}
+	return g.maybe(n, text)
+}
+
 func (g *inventor) fill(form string, f *family, scope []named, depth int) string {
-	if g.stored && strings.Contains(form, "SELECT") {
+	if (g.stored || g.plain) && strings.Contains(form, "SELECT") || g.plain && strings.Contains(form, "random") {
 		form = "@"
 	}
 	var b strings.Builder
@@ -118,7 +129,7 @@ func (g *inventor) table(name string) (sql string) {
 		c := named{fmt.Sprint(name, "c", i), pick(g, families...)}
 		t.columns = append(t.columns, c)
 		parts = append(parts, c.name+" "+pick(g, c.types...)+g.maybe(8, " NOT NULL")+g.maybe(3, " DEFAULT "+g.value(c.family, nil, 1)))
-		if c.family == integers && g.oneIn(6) {
+		if c.family == integers && g.oneIn(6) && !g.plain {
 			parts[i] += " REFERENCES log" + g.maybe(2, " ON DELETE CASCADE")
 		}
 	}
@@ -128,16 +139,16 @@ func (g *inventor) table(name string) (sql string) {
 	if g.oneIn(2) {
 		parts = append(parts, "CHECK ("+g.condition(t.columns, 1)+" OR "+g.condition(t.columns, 2)+")")
 	}
-	sql = fmt.Sprintf("CREATE TABLE %s (%s%s%s);\n", name, strings.Join(parts, ", "), g.maybe(4, ", serial bigserial"),
-		g.maybe(6, ", made boolean GENERATED ALWAYS AS ("+t.columns[2].name+" IS NULL) STORED"))
+	sql = fmt.Sprintf("CREATE TABLE %s (%s%s%s);\n", name, strings.Join(parts, ", "), g.rarely(4, ", serial bigserial"),
+		g.rarely(6, ", made boolean GENERATED ALWAYS AS ("+t.columns[2].name+" IS NULL) STORED"))
 	for range g.IntN(3) {
 		sql += fmt.Sprintf("CREATE INDEX ON %s (%s DESC, %s)%s;\n", name, pick(g, t.columns...).name, pick(g, t.columns...).name,
-			g.maybe(3, " WHERE "+pick(g, t.columns...).name+" IS NOT NULL"))
+			g.rarely(3, " WHERE "+pick(g, t.columns...).name+" IS NOT NULL"))
 	}
 	if t.keyColumns == 0 || g.oneIn(3) {
 		sql += fmt.Sprintf("CREATE UNIQUE INDEX ON %s (%s%s);\n", name, t.columns[2].name, g.maybe(2, " DESC"))
 	}
-	if g.oneIn(3) {
+	if g.oneIn(3) && !g.plain {
 		var row []named
 		for _, c := range t.columns {
 			row = append(row, named{"NEW." + c.name, c.family}, named{"OLD." + c.name, c.family})
@@ -188,9 +199,9 @@ func (g *inventor) statement(variables []named, insert bool) (sql string, gives 
 		row := func() string {
 			return joined(t.columns, ", ", func(c named) string { return g.value(c.family, variables, g.IntN(4)/3) })
 		}
-		values := row() + g.maybe(6, "), ("+row())
-		conflict := g.maybe(2, " ON CONFLICT DO NOTHING")
-		if t.keyColumns > 0 && g.oneIn(3) {
+		values := row() + g.rarely(6, "), ("+row())
+		conflict := g.rarely(2, " ON CONFLICT DO NOTHING")
+		if t.keyColumns > 0 && g.oneIn(3) && !g.plain {
 			conflict = " ON CONFLICT (" + namesOf(t.columns[:t.keyColumns]) + ") DO UPDATE" + set(variables)
 		}
 		return "INSERT INTO " + t.name + " VALUES (" + values + ")" + conflict + " RETURNING " + list(scope), gives
@@ -224,16 +235,24 @@ func (g *inventor) variableFor(c named) string {
 
 func (g *inventor) body(depth int) (text string) {
 	for range 1 + g.IntN(2+depth) {
-		switch n := g.IntN(7 + 2*depth); n {
+		n := g.IntN(7 + 2*depth)
+		if g.plain && n > 8 {
+			n = 7
+		}
+		switch n {
 		case 0, 1, 2:
 			sql, gives := g.statement(variables, false)
-			text += sql + " INTO" + g.maybe(12, " STRICT") + " " + pick(g, joined(gives, ", ", g.variableFor), joined(gives, ", ", g.variableFor), "r")
+			text += sql + " INTO" + g.maybe(12, " STRICT") + " " + cmp.Or(g.rarely(3, "r"), joined(gives, ", ", g.variableFor))
 		case 3, 4:
 			v := pick(g, variables...)
 			text += v.name + " := " + g.value(v.family, variables, 4)
 		case 5:
 			sql, _ := g.statement(variables, true)
 			sql, _, _ = strings.Cut(sql, " RETURNING")
+			if g.plain {
+				text += sql + "; v7 := FOUND"
+				break
+			}
 			text += pick(g, "", "", sql+"; ", "PERFORM FROM few(v0) k WHERE noisy(k) > 0; ")
 			text += "GET DIAGNOSTICS v2 = ROW_COUNT; RAISE NOTICE '% %', FOUND, v2"
 		case 6:
@@ -253,10 +272,17 @@ func (g *inventor) body(depth int) (text string) {
 const madeFunctions = 6
 
 func (g *inventor) schema() string {
+	noisy, peek := "LANGUAGE sql AS 'UPDATE log SET n = n + 1 WHERE id = x; SELECT x'", "SECURITY DEFINER LANGUAGE sql AS 'SELECT n FROM log WHERE id = x'"
+	if g.plain && g.oneIn(2) {
+		peek = strings.TrimPrefix(peek, "SECURITY DEFINER ")
+	} else if g.plain {
+		noisy = "LANGUAGE plpgsql AS 'BEGIN UPDATE log SET n = n + 1 WHERE id = x; RETURN x; END'"
+		peek = "LANGUAGE plpgsql AS 'DECLARE y bigint; BEGIN SELECT n INTO y FROM log WHERE id = x; RETURN y; END'"
+	}
 	sql := `CREATE TYPE mood AS ENUM ('sad', 'glad');
 		CREATE TABLE log (id bigint PRIMARY KEY, n bigint); INSERT INTO log VALUES (0, 0), (1, 0), (2, 0);
-		CREATE FUNCTION noisy(x bigint) RETURNS bigint LANGUAGE sql AS 'UPDATE log SET n = n + 1 WHERE id = x; SELECT x';
-		CREATE FUNCTION peek(x bigint) RETURNS bigint STABLE SECURITY DEFINER LANGUAGE sql AS 'SELECT n FROM log WHERE id = x';
+		CREATE FUNCTION noisy(x bigint) RETURNS bigint ` + noisy + `;
+		CREATE FUNCTION peek(x bigint) RETURNS bigint STABLE ` + peek + `;
 		CREATE FUNCTION twice(x bigint, y bigint, OUT z bigint) STRICT LANGUAGE plpgsql AS
 			'BEGIN z := noisy(x); IF y > 1 THEN RETURN; END IF; z := peek(y) + noisy(y); END';
 		CREATE FUNCTION few(x bigint) RETURNS SETOF bigint STRICT LANGUAGE plpgsql AS

@@ -51,6 +51,20 @@ func (e *Entry) Values(f *Frame) []types.Value {
 	return values
 }
 
+// PlainColumns returns the ordinals of the indexed columns if each row has one entry, which is made of just those. Otherwise it is nil.
+func (x *IndexWriter) PlainColumns() (ordinals []int) {
+	if index := x.Index; index.Stale || index.ByRow != 0 || index.Progress != 0 || x.New.Where != nil {
+		return nil
+	}
+	for _, c := range x.Index.Columns {
+		if c.Expr != "" {
+			return nil
+		}
+		ordinals = append(ordinals, c.Ordinal)
+	}
+	return ordinals
+}
+
 func (x *IndexWriter) exclusive(values []types.Value) bool {
 	return x.Index.Unique && x.MustDiffer(values)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -162,7 +163,7 @@ func (u *Unit) withoutRewritten(r rel, b *block) rel {
 			writtenInWith = nil
 		}
 		unchanged := func(f *exec.Frame) bool { return !it.lock.Rewritten(f) || writtenInWith[it.table] }
-		r = r.followedBy(exec.Filter(r.source, unchanged), stepping(unchanged))
+		r = r.followedBy(exec.Filter(r.source, unchanged), func(m emitter, none *typed.Label) { m.TestUnchanged(unchanged, none) })
 		if b.limit != nil {
 			b.limit.WritesBetween = u.writesBetweenRows()
 		}

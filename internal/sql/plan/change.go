@@ -147,7 +147,7 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	w := c.write(catalog.OnUpdate, c.target.row, newRow, changed)
 	for _, target := range w.targets() {
 		if target.stays == nil && c.takes(exec.Deltas) {
-			target.Delta = delta(set, list, returning, target.Writer)
+			target.Delta = c.delta(set, list, returning, target)
 		}
 	}
 	c.planPatch(w, returning)

@@ -124,17 +124,10 @@ func (m *emitter) operand(e *expr) typed.Operand {
 		return m.Constant(e.value)
 	case operation == readsSlot:
 		return typed.Operand(e.slot)
-	case operation == casts && widens(e.args[0].typ, e.made):
-		return m.operand(e.args[0])
 	}
 	m.value(m.free, e)
 	m.free++
 	return typed.Operand(m.free - 1)
-}
-
-// widens reports whether a cast leaves every value as it is.
-func widens(from, to types.Type) bool {
-	return from == types.Int2 && to == types.Int4 || (from == types.Int2 || from == types.Int4) && to == types.Int8
 }
 
 // value computes e. Only its last instruction writes the slot, so e may read that.
@@ -142,12 +135,10 @@ func (m emitter) value(slot int, e *expr) {
 	switch operation := m.operationOf(e); {
 	case operation == givesConstant, operation == readsSlot:
 		m.Move(slot, m.operand(e))
-	case operation == casts && widens(e.args[0].typ, e.made):
-		m.value(slot, e.args[0])
 	case operation == callsRoutine && m.inlines(e.routine, e.form.guard):
 		m.call(e.routine, e.args, slot, 1)
 	case operation == casts:
-		m.Cast(slot, e.form.cast, m.operand(e.args[0]))
+		m.Cast(slot, e.form.cast, m.operand(e.args[0]), e.args[0].typ, e.made, !e.volatile)
 	case operation == callsBuiltin && len(e.args) == 1:
 		m.Unary(slot, e.form.fn, m.operand(e.args[0]))
 	case operation == callsBuiltin:
@@ -156,7 +147,7 @@ func (m emitter) value(slot int, e *expr) {
 		m.Compare(slot, e.verdicts(typed.True), m.operand(e.args[0]), m.operand(e.args[1]))
 	default:
 		m.Spend(e.debt * nodeWork)
-		m.Eval(slot, e.eval)
+		m.Eval(slot, e.eval, e.op != "" && e.size <= maxTypedSize && e.effectless())
 	}
 }
 
@@ -238,4 +229,17 @@ func (u *Unit) TypedValueOf(eval exec.Expr) *TypedValue {
 		e = &expr{eval: eval}
 	}
 	return &TypedValue{e, u.emitter()}
+}
+
+// Slot is Convert for a value that needs no conversion.
+func (u *Unit) Slot(slot int, t types.Type) exec.Expr { return u.noted(slotExpr(variable, slot, t)) }
+
+// Constant is the same for a constant.
+func (u *Unit) Constant(v types.Value, t types.Type) exec.Expr { return u.noted(constantExpr(v, t)) }
+
+func (u *Unit) noted(e *expr) exec.Expr {
+	if u.NotesValues {
+		u.lastValue = e
+	}
+	return e.eval
 }

@@ -117,7 +117,7 @@ func (c *compiler) function() func(f *exec.Frame) {
 	mustReturn := !def.Set && !def.Outputs && !def.ReturnsVoid()
 	finish := func(*exec.Frame) bool { return true }
 	if def.ReturnsVoid() && !def.Set {
-		finish = c.yield([]exec.Expr{func(*exec.Frame) types.Value { return types.NewText("") }})
+		finish = c.yield([]exec.Expr{c.noteValue(u.Constant(types.NewText(""), types.Void))})
 	} else if def.Outputs && !def.Set {
 		finish = c.yieldOutputs()
 	}
@@ -135,7 +135,7 @@ func (c *compiler) function() func(f *exec.Frame) {
 	if c.late {
 		return exec.Counting(c.activation(begin, end), c.hasHandlers || def.Volatility == "volatile")
 	}
-	c.noteBody(block, end, mustReturn)
+	c.noteBody(block, end, finish, mustReturn)
 	// PostgreSQL advances its command counter for such a value, and at the end of a block that has handlers.
 	return exec.Counting(func(f *exec.Frame) { end(f, begin(f)) }, c.hasHandlers || u.HasMutableValue && def.Volatility == "volatile")
 }

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 )
 
@@ -180,10 +181,10 @@ func (c *compiler) resultTypes() []types.Type {
 // yield returns the step that makes values the function's result, or one more row of it.
 func (c *compiler) yield(values []exec.Expr) exec.Step {
 	if !c.def.Set {
-		return exec.Assign(len(c.def.Args), values, func(f *exec.Frame) bool {
+		return c.yields(values, exec.Assign(len(c.def.Args), values, func(f *exec.Frame) bool {
 			f.HasRow = true
 			return true
-		})
+		}))
 	}
 	first, inSQL := c.unit.NewSlots(len(values)), c.def.Language == "sql"
 	return exec.Assign(first, values, func(f *exec.Frame) bool {
@@ -203,7 +204,7 @@ func (c *compiler) yieldRows(s *plan.Statement, context builtin.Context) exec.St
 	}
 	var values []exec.Expr
 	for i, p := range c.def.Results {
-		values = append(values, c.unit.Convert(s.First+i, s.Columns[i].Type, p.Type, context))
+		values = append(values, c.noteValue(c.unit.Convert(s.First+i, s.Columns[i].Type, p.Type, context)))
 	}
 	return c.yield(values)
 }
@@ -216,7 +217,7 @@ func (c *compiler) yieldOutputs() exec.Step {
 		case p.Table != 0:
 			values[p.Result], _ = c.value(builtin.QuoteIdentifier(p.Name), types.Record)
 		case p.Result >= 0:
-			values[p.Result] = func(f *exec.Frame) types.Value { return f.Slots[slot] }
+			values[p.Result] = c.noteValue(c.unit.Slot(slot, c.def.Results[p.Result].Type))
 		}
 	}
 	return c.yield(values)
@@ -255,7 +256,7 @@ func (c *compiler) returnStatement() action {
 		if !c.at(";") {
 			fail.With("42804", "RETURN cannot have a parameter in a function that returns a set, void or OUT parameters")
 		}
-		return func(*exec.Frame) signal { return returned }
+		return c.does(func(*exec.Frame) signal { return returned }, func(b *typed.Builder) { b.Return(returned) })
 	case !c.def.ReturnsRow():
 		return c.returnValue()
 	}

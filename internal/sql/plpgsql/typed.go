@@ -13,6 +13,8 @@ import (
 type forms struct {
 	actions map[typed.ID]func(*typed.Builder)
 	values  map[typed.ID]*plan.TypedValue
+	// yields has the values of each step that makes them the function's result.
+	yields map[typed.ID][]exec.Expr
 }
 
 // isTyped reports whether forms are being noted.
@@ -21,7 +23,7 @@ func (c *compiler) isTyped() bool { return c.unit.NotesValues }
 // noteForms does so until stop is called, if the function is to have programs. Any that then stay for flat programs never change.
 func (c *compiler) noteForms() (stop func()) {
 	if c.unit.NotesValues = !c.late && c.unit.Typed(); c.unit.NotesValues {
-		c.forms = forms{map[typed.ID]func(*typed.Builder){}, map[typed.ID]*plan.TypedValue{}}
+		c.forms = forms{map[typed.ID]func(*typed.Builder){}, map[typed.ID]*plan.TypedValue{}, map[typed.ID][]exec.Expr{}}
 	}
 	return func() {
 		if c.unit.NotesValues = false; c.unit.Body == nil || !c.unit.MayBeInlined() {
@@ -44,6 +46,26 @@ func (c *compiler) noteValue(e exec.Expr) exec.Expr {
 		c.forms.values[typed.IDOf(e)] = c.unit.TypedValueOf(e)
 	}
 	return e
+}
+
+// yields notes the values that a step makes the function's only result, and returns the step.
+func (c *compiler) yields(values []exec.Expr, step exec.Step) exec.Step {
+	if c.isTyped() {
+		c.forms.yields[typed.IDOf(step)] = values
+	}
+	return step
+}
+
+func (c *compiler) emitYield(b *typed.Builder, step exec.Step) {
+	values, known := c.forms.yields[typed.IDOf(step)]
+	if !known {
+		b.Do(step)
+		return
+	}
+	for i, v := range values {
+		c.typedValue(v).Emit(b, len(c.def.Args)+i)
+	}
+	b.HasRow()
 }
 
 func (c *compiler) typedValue(e exec.Expr) *plan.TypedValue {
@@ -148,30 +170,25 @@ func (c *compiler) prefetching(lookups []*plan.Lookup) action {
 	})
 }
 
-// noteBody describes a function of PL/pgSQL. end follows its statements, and is told whether one has returned.
-func (c *compiler) noteBody(block action, end func(*exec.Frame, signal), endsPlainly bool) {
+// noteBody describes a function of PL/pgSQL. end follows its statements, and only does finish, unless it mustReturn and has not.
+func (c *compiler) noteBody(block action, end func(*exec.Frame, signal), finish exec.Step, mustReturn bool) {
 	if !c.isTyped() {
 		return
 	}
-	ending := func(s signal) exec.Step {
-		return func(f *exec.Frame) bool {
-			end(f, s)
-			return true
-		}
-	}
 	c.unit.Body = func(b *typed.Builder) {
-		var done typed.Label
 		b.Move(c.found, b.Constant(types.NewBool(false)))
 		b.Move(c.rowCount, b.Constant(types.NewInt(0)))
 		b.Body(func() {
-			c.emit(b, block)
-			b.Do(ending(proceed))
-			b.Jump(&done)
+			if c.emit(b, block); mustReturn {
+				b.Do(func(f *exec.Frame) bool {
+					end(f, proceed)
+					return true
+				})
+			}
 		})
-		if !endsPlainly {
-			b.Do(ending(returned))
+		if !mustReturn {
+			c.emitYield(b, finish)
 		}
-		b.Place(&done)
 	}
 }
 
@@ -188,7 +205,7 @@ func (c *compiler) noteSQLBody(steps []exec.Step, statements []*plan.Statement, 
 			case yields[i] == nil:
 				s.EmitAll(b, nil)
 			default:
-				s.EmitAll(b, func(*typed.Label) { b.Do(yields[i]) })
+				s.EmitAll(b, func(*typed.Label) { c.emitYield(b, yields[i]) })
 			}
 		}
 	}

@@ -39,18 +39,27 @@ type flatOp struct {
 	shape   []byte
 }
 
-// runFlat is Run for a routine whose runner repeats. It returns nil if that runner is to have the call.
-func (t *routine) runFlat(source adjudicator.Source, arguments []byte, allowed time.Duration) *adjudicator.Result {
-	flat := &t.flat
+// runFlat is Run for a routine whose runner repeats. It reports false if that runner is to have the call.
+func (t *routine) runFlat(source adjudicator.Source, arguments []byte, allowed time.Duration) (_ *adjudicator.Result, ended bool) {
+	flat, shortcuts := &t.flat, t.engine.shortcuts
 	if flat.schema != t.schema {
 		flat.tx.Begin(source, nil, adjudicator.MaxWork)
 		if flat.ops = t.flatten(); source.Missed() {
-			return nil
+			return nil, false
 		}
 		flat.schema = t.schema
+		t.fuse()
 	}
-	if flat.ops == nil || !t.engine.shortcuts.Takes(shortcut.FlatPrograms, !flat.rests()) || t.load(arguments) != nil {
-		return nil
+	if flat.ops == nil || !shortcuts.Takes(shortcut.FlatPrograms, !flat.rests()) {
+		return nil, false
+	}
+	if t.fused.ops != nil && shortcuts.Takes(shortcut.FusedPrograms, !t.fused.rests()) {
+		if result := t.runFused(source, arguments, allowed); result != nil || source.Missed() {
+			return result, true
+		}
+	}
+	if t.load(arguments) != nil {
+		return nil, false
 	}
 	flat.tx.Begin(source, arguments, allowed)
 	r := t.runner
@@ -63,8 +72,10 @@ func (t *routine) runFlat(source adjudicator.Source, arguments []byte, allowed t
 		err = errNeedsGateway
 	}
 	result := flat.tx.Result(t.answer, err)
-	flat.note(result == nil, giveUpWeight, maxGiveUps, restAfterGiveUps)
-	return result
+	if flat.note(result == nil, giveUpWeight, maxGiveUps, restAfterGiveUps); result == nil {
+		return nil, false
+	}
+	return t.noteTime(result, allowed, r.x.TxErr()), true
 }
 
 // flatten returns nil unless each op can do without the runner's other steps.

@@ -38,8 +38,8 @@ type routine struct {
 	overruns wariness
 
 	answer []byte
-	key    keys.Key
 	params []types.Value
+	fused  fusedTemplate
 }
 
 // OpenRoutine returns what runs the calls of a template beside an adjudicator.
@@ -80,8 +80,8 @@ func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 		return nil
 	}
 	if schema == t.schema && t.runner != nil && t.runner.repeats {
-		if result := t.runFlat(source, arguments, allowed); result != nil {
-			return t.noteTime(result, allowed, t.runner.x.TxErr())
+		if result, ended := t.runFlat(source, arguments, allowed); ended {
+			return result
 		}
 	}
 	if err := t.tx.Begin(source, schema, arguments, allowed); err != nil {
@@ -147,9 +147,9 @@ func (t *routine) decode() error {
 }
 
 // Keys implements adjudicator.Routine. It goes by the plans of the last call, since a key too many does no harm.
-func (t *routine) Keys(arguments []byte, want func(keys.Key)) {
+func (t *routine) Keys(arguments []byte, l *keys.List) {
 	p := &t.decoder.program
-	if t.runner == nil || t.overruns.resting > 0 || !p.decodeArguments(arguments) {
+	if t.runner == nil || t.overruns.resting > 0 || t.listFused(arguments, l) || !p.decodeArguments(arguments) {
 		return
 	}
 	for i, plan := range t.plans {
@@ -158,8 +158,8 @@ func (t *routine) Keys(arguments []byte, want func(keys.Key)) {
 		}
 		t.readKeyParams(plan, p.ops[i].args)
 		for k := range plan.Keys {
-			if t.key = plan.Keys[k].Append(t.key[:0], t.params); len(t.key) > 0 {
-				want(t.key)
+			if key := plan.Keys[k].Append(l.Scratch(), t.params); len(key) > 0 {
+				l.Add(key, nil)
 			}
 		}
 	}

@@ -126,7 +126,7 @@ func (*recording) Missed() bool               { return false }
 
 // beside returns the request's whole work beside an adjudicator, from the bytes of its arguments to those of its writes and its
 // answer: as a rerun, and as a call. The call is nil if the request needs a preamble.
-func (q request) beside(t testing.TB, e *Engine) (rerun, call func() *adjudicator.Result, listKeys func(func(keys.Key))) {
+func (q request) beside(t testing.TB, e *Engine) (rerun, call func() *adjudicator.Result, listKeys func(*keys.List)) {
 	var program []byte
 	source, inner := new(recording), e.NewRerun()
 	db := txntest.New(txntest.Options{Rerun: func(tx txn.Tx, encoded, buf []byte) ([]byte, bool, error) {
@@ -177,7 +177,7 @@ func (q request) beside(t testing.TB, e *Engine) (rerun, call func() *adjudicato
 	return rerun, func() *adjudicator.Result {
 		rows.nextValue, rows.nextPage = 0, 0
 		return opened.Run(rows, 1, arguments, adjudicator.MaxWork)
-	}, func(want func(keys.Key)) { opened.Keys(arguments, want) }
+	}, func(l *keys.List) { opened.Keys(arguments, l) }
 }
 
 func TestCallGivesWhatARerunDoes(t *testing.T) {
@@ -186,9 +186,9 @@ func TestCallGivesWhatARerunDoes(t *testing.T) {
 		if call == nil {
 			continue
 		}
-		want, got, listed := rerun(), call(), 0
-		if listKeys(func(keys.Key) { listed++ }); listed < 2 && !slices.Contains([]string{"move", "edit", "batch", "drain"}, q.name) {
-			t.Errorf("%s lists %d keys", q.name, listed)
+		want, got, listed := rerun(), call(), &keys.List{Room: 64}
+		if listKeys(listed); len(listed.Keys) < 2 && !slices.Contains([]string{"move", "edit", "batch", "drain"}, q.name) {
+			t.Errorf("%s lists %d keys", q.name, len(listed.Keys))
 		}
 		for _, r := range []*adjudicator.Result{want, got} {
 			if r != nil { // Writes are in the order in which their keys were first recorded.

@@ -126,10 +126,16 @@ func (b *Builder) Binary(to int, fn *builtin.Func, x, y Operand) {
 	b.add(in)
 }
 
-// Cast converts a value, unless it is NULL.
-func (b *Builder) Cast(to int, cast Cast, x Operand) {
-	b.add(instruction{op: opCast, to: int32(to), a: x, index: keep(&b.p.casts, cast)})
+// Cast converts a value of one type to another, unless it is NULL.
+func (b *Builder) Cast(to int, cast Cast, x Operand, from, result types.Type, effectless bool) {
+	if !from.IsInteger() || from == result {
+		result = types.Unknown
+	}
+	b.p.narrowed = append(b.p.narrowed, result)
+	b.add(instruction{op: opCast, detail: bit(effectless), to: int32(to), a: x, index: keep(&b.p.casts, cast)})
 }
+
+func bit(set bool) uint8 { return uint8(types.NewBool(set).Int()) }
 
 // Compare gives whether the outcome is among the verdicts, or NULL if it is Unknown.
 func (b *Builder) Compare(to int, verdicts Verdicts, x, y Operand) {
@@ -137,8 +143,8 @@ func (b *Builder) Compare(to int, verdicts Verdicts, x, y Operand) {
 }
 
 // Eval has ordinary code compute a value.
-func (b *Builder) Eval(to int, e exec.Expr) {
-	b.add(instruction{op: opEval, to: int32(to), index: keep(&b.p.exprs, e)})
+func (b *Builder) Eval(to int, e exec.Expr, effectless bool) {
+	b.add(instruction{op: opEval, detail: bit(effectless), to: int32(to), index: keep(&b.p.exprs, e)})
 }
 
 // Jump goes to a label.
@@ -176,6 +182,16 @@ func (b *Builder) JumpIfAnyNull(to *Label, w *exec.Writer) {
 // Step runs ordinary code, and jumps if that returns false.
 func (b *Builder) Step(step exec.Step, otherwise *Label) {
 	b.jump(otherwise, instruction{op: opStep, index: keep(&b.p.steps, step)})
+}
+
+// Send is Step for one that gives the client the slots from first to end, as the statement's row.
+func (b *Builder) Send(step exec.Step, first, end int, enough *Label) {
+	b.jump(enough, instruction{op: opStep, detail: uint8(sendsRow), a: Operand(first), b: Operand(end), index: keep(&b.p.steps, step)})
+}
+
+// TestUnchanged is Step for one that does nothing and returns true, unless something has been written since its statement's snapshot.
+func (b *Builder) TestUnchanged(step exec.Step, otherwise *Label) {
+	b.jump(otherwise, instruction{op: opStep, detail: uint8(passesUnlessBehind), index: keep(&b.p.steps, step)})
 }
 
 // Act runs an ordinary statement, and ends the program with any signal but 0.

@@ -116,6 +116,7 @@ func (b *Builder) actAs(actor *exec.Actor) {
 		f.Actor = *actor
 		return true
 	})
+	b.p.code[len(b.p.code)-1].detail = uint8(changesActor)
 }
 
 // Turn is the place at which a loop makes its next row.

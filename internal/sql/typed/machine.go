@@ -42,21 +42,17 @@ func (p *Program) Run(f *exec.Frame) Signal {
 		case opUnary, opCast:
 			s[in.to] = p.unary(f, in, *p.at(s, in.a))
 		case opCompare:
-			s[in.to] = Verdicts(in.detail).judge(compare(f, p.at(s, in.a), p.at(s, in.b)))
+			s[in.to] = judge(Verdicts(in.detail), compare(f, p.at(s, in.a), p.at(s, in.b)))
 		case opEval:
 			s[in.to] = p.exprs[in.index](f)
 		case opJump:
 			jump = true
-		case opJumpIf, opJumpUnless:
-			jump = p.at(s, in.a).Bool() == (in.op == opJumpIf)
-		case opJumpIfFalse, opJumpUnlessFalse:
-			jump = isFalse(p.at(s, in.a)) == (in.op == opJumpIfFalse)
+		case opJumpIf, opJumpUnless, opJumpIfFalse, opJumpUnlessFalse, opJumpIfNull, opJumpUnlessNull:
+			jump = in.takesJump(p.at(s, in.a))
 		case opJumpIfAnyNull:
 			for _, column := range p.writers[in.index].NotNull {
 				jump = jump || s[int(in.a)+column].IsNull()
 			}
-		case opJumpIfNull, opJumpUnlessNull:
-			jump = p.at(s, in.a).IsNull() == (in.op == opJumpIfNull)
 		case opJumpOnCompare:
 			jump = Verdicts(in.detail)&compare(f, p.at(s, in.a), p.at(s, in.b)) != 0
 		case opStep:
@@ -112,6 +108,17 @@ func (p *Program) Run(f *exec.Frame) Signal {
 	}
 }
 
+// takesJump is for an instruction that tests the truth of one value.
+func (in *instruction) takesJump(v *types.Value) bool {
+	switch in.op {
+	case opJumpIf, opJumpUnless:
+		return v.Bool() == (in.op == opJumpIf)
+	case opJumpIfFalse, opJumpUnlessFalse:
+		return isFalse(v) == (in.op == opJumpIfFalse)
+	}
+	return v.IsNull() == (in.op == opJumpIfNull)
+}
+
 func isFalse(v *types.Value) bool { return !v.Bool() && !v.IsNull() }
 
 func (p *Program) unary(f *exec.Frame, in *instruction, x types.Value) types.Value {
@@ -150,7 +157,7 @@ func compare(f *exec.Frame, x, y *types.Value) Verdicts {
 	return Equal
 }
 
-func (v Verdicts) judge(outcome Verdicts) types.Value {
+func judge(v, outcome Verdicts) types.Value {
 	if outcome == Unknown {
 		return types.Null
 	}

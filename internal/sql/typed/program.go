@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fused"
 	"tidewater/internal/sql/types"
 )
 
@@ -25,12 +26,14 @@ type Program struct {
 	steps     []exec.Step
 	actions   []Action
 	casts     []Cast
-	funcs     []*builtin.Func
-	starts    []*exec.Start
-	points    []*exec.Point
-	patches   []*exec.Patch
-	writers   []*exec.Writer
-	layouts   []*exec.Layout
+	// narrowed has the result of each cast that is between integers.
+	narrowed []types.Type
+	funcs    []*builtin.Func
+	starts   []*exec.Start
+	points   []*exec.Point
+	patches  []*exec.Patch
+	writers  []*exec.Writer
+	layouts  []*exec.Layout
 }
 
 // Signal says where control goes after a function's statement. 0 is on to the next.
@@ -47,7 +50,8 @@ type Operand int32
 
 type instruction struct {
 	op opcode
-	// detail is a comparison's Verdicts, or the bits that an integer type has fewer than 64.
+	// detail is a comparison's Verdicts, the bits that an integer type has fewer than 64, or a step's meaning.
+	// For an opCast or an opEval, it is 1 if that has no effect.
 	detail uint8
 	work   uint16
 	// to is the slot of the result, or the place to jump to.
@@ -103,14 +107,20 @@ const (
 )
 
 // Verdicts is a set of the outcomes of comparing two values.
-type Verdicts uint8
+type Verdicts = fused.Verdicts
 
 // The outcomes. It is Unknown if either value is NULL.
+const Less, Equal, Greater, Unknown = fused.Less, fused.Equal, fused.Greater, fused.Unknown
+
+// meaning is what is known of an opStep's closure.
+type meaning uint8
+
+// The Builder's Send, TestUnchanged and actAs describe them.
 const (
-	Less Verdicts = 1 << iota
-	Equal
-	Greater
-	Unknown
+	unknownStep meaning = iota
+	sendsRow
+	passesUnlessBehind
+	changesActor
 )
 
 // ID tells a closure from all others. Whoever notes how to compile a closure notes its ID too, so the note lapses by

@@ -37,9 +37,9 @@ const (
 	kindMask    = 1<<changeShift - 1
 )
 
-// Delta returns what ApplyDelta needs to know of an UPDATE, given its change to each column.
-// It is nil if the UPDATE has seen them all.
-func (c *RowCodec) Delta(changes []Change) []byte {
+// Delta returns what ApplyDelta needs to know of an UPDATE, given its change to each column, and the bounds on those that it
+// has Increased. It is nil if the UPDATE has seen them all.
+func (c *RowCodec) Delta(changes []Change, bounds []Bound) []byte {
 	if !slices.ContainsFunc(c.fields, func(f field) bool { return !f.dropped() && changes[f.ordinal] != Seen }) {
 		return nil
 	}
@@ -59,13 +59,14 @@ func (c *RowCodec) Delta(changes []Change) []byte {
 			last = i
 		}
 	}
-	return slices.Concat([]byte{deltaFormat}, delta[:last+1])
+	return slices.Concat(c.appendBounds(nil, bounds), []byte{deltaFormat}, delta[:last+1])
 }
 
 // ApplyDelta appends the value that an UPDATE makes of is, given that it made wrote of was, and returns
 // the columns that it changes. It reports false where only running the statement can tell: for a NULL, an
-// overflow, a row that lacks columns, or a delta of another format.
+// overflow, a value out of bounds, a row that lacks columns, or a delta of another format.
 func ApplyDelta(dst, delta, was, wrote, is []byte) ([]byte, keys.ColumnMask, bool) {
+	bounds, delta := cutBounds(delta)
 	if len(delta) == 0 || delta[0] != deltaFormat {
 		return nil, keys.Whole, false
 	}
@@ -106,6 +107,9 @@ func ApplyDelta(dst, delta, was, wrote, is []byte) ([]byte, keys.ColumnMask, boo
 			}
 			dst = binary.AppendVarint(dst, sum)
 		}
+		if len(bounds) > 0 && !bounds.admit(i, kind, field, dst[start:]) {
+			return nil, keys.Whole, false
+		}
 		if change != Kept && !bytes.Equal(dst[start:], field) {
 			changed = changed.Union(keys.Column(i))
 		}
@@ -127,12 +131,18 @@ func increase(before, after, field []byte, width byte) (int64, bool) {
 // increaseNumeric is increase for numerics. The addend is known only as it came out after the column's
 // rounding, which repeats for a sum of the same scale and sign. The column's precision holds one of as many digits.
 func increaseNumeric(before, after, field []byte) (Value, bool) {
-	var terms [3]*apd.Decimal
+	var values [3]Value
 	for i, encoded := range [...][]byte{before, after, field} {
-		v, rest := readField(encoded, KindNumeric, true)
-		if rest == nil {
+		var rest []byte
+		if values[i], rest = readField(encoded, KindNumeric, true); rest == nil {
 			return Null, false
 		}
+	}
+	if sum, ok := increaseSmall(values[0], values[1], values[2]); ok {
+		return sum, true
+	}
+	var terms [3]*apd.Decimal
+	for i, v := range values {
 		if terms[i] = v.Numeric(); terms[i].Form != apd.Finite || terms[i].Exponent != terms[0].Exponent {
 			return Null, false
 		}
@@ -146,6 +156,24 @@ func increaseNumeric(before, after, field []byte) (Value, bool) {
 		return Null, false
 	}
 	return NewNumeric(&sum), sum.Sign() != 0 && sum.Sign() == made.Sign() && sum.NumDigits() <= made.NumDigits()
+}
+
+// increaseSmall is the usual case of increaseNumeric, with no allocation.
+func increaseSmall(before, after, field Value) (Value, bool) {
+	a, aSmall := before.small()
+	made, madeSmall := after.small()
+	sum, sumSmall := field.small()
+	if !aSmall || !madeSmall || !sumSmall || a.scale != made.scale || sum.scale != made.scale {
+		return Null, false
+	}
+	sum.digits += made.digits - a.digits
+	for _, ten := range tens {
+		if made.magnitude() < uint64(ten) {
+			v, ok := sum.value()
+			return v, ok && sum.magnitude() < uint64(ten) && (sum.digits > 0 && made.digits > 0 || sum.digits < 0 && made.digits < 0)
+		}
+	}
+	return Null, false
 }
 
 // fieldReader splits a row's value into its fields. rest is nil if the value is corrupt.
@@ -169,7 +197,7 @@ func (r *fieldReader) next(i int, kind Kind) []byte {
 		return nil
 	}
 	field := r.rest
-	if kind.isVarint() {
+	if kind.IsVarint() {
 		for end, b := range field[:min(len(field), binary.MaxVarintLen64-1)] {
 			if b < 0x80 {
 				r.rest = field[end+1:]

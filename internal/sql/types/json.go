@@ -378,7 +378,7 @@ func (d *Document) appendNestedKey(dst []byte) []byte {
 	if d.Shape < JSONArray {
 		return appendScalarKey(dst, d.Scalar)
 	}
-	dst = appendKeyInt(dst, int64(len(d.Elems)))
+	dst = AppendIntKey(dst, int64(len(d.Elems)))
 	for i, elem := range d.Elems {
 		if d.Shape == JSONObject {
 			dst = appendScalarKey(dst, NewText(d.Keys[i]))

@@ -54,7 +54,7 @@ func AppendKey(dst []byte, v Value) []byte {
 func appendScalarKey(dst []byte, v Value) []byte {
 	switch v.kind {
 	case KindInt, KindBool, KindDate, KindTimestamp:
-		return appendKeyInt(dst, v.n)
+		return AppendIntKey(dst, v.n)
 	case KindText, KindPadded:
 		// Text holds no zero byte, so it needs no escapes.
 		return append(append(append(dst, keyPresent), v.significantText()...), keyEnd)
@@ -69,7 +69,7 @@ func appendScalarKey(dst []byte, v Value) []byte {
 		return appendKeyNumeric(dst, v.Numeric())
 	case KindInterval:
 		days, micros := v.Interval().span()
-		return appendKeyInt(appendKeyInt(dst, days), micros)
+		return AppendIntKey(AppendIntKey(dst, days), micros)
 	}
 	return append(dst, KeyNullLast)
 }
@@ -95,8 +95,8 @@ func nestedKey(v Value) []byte {
 // AppendKey appends v so that keys sort in this order.
 func (o Order) AppendKey(dst []byte, v Value) []byte {
 	switch {
-	case v.kind.isVarint() && !o.Descending:
-		return appendKeyInt(dst, v.n)
+	case v.kind.IsVarint() && !o.Descending:
+		return AppendIntKey(dst, v.n)
 	case v.IsNull() && o.NullsFirst:
 		return append(dst, KeyNullFirst)
 	case v.IsNull() || !o.Descending:
@@ -114,7 +114,8 @@ func invert(b []byte) {
 	}
 }
 
-func appendKeyInt(dst []byte, n int64) []byte {
+// AppendIntKey is AppendKey for an integer.
+func AppendIntKey(dst []byte, n int64) []byte {
 	var size int
 	switch {
 	case n < 0:
@@ -159,7 +160,7 @@ func appendKeyNumeric(dst []byte, d *apd.Decimal) []byte {
 	start := len(dst)
 	mayStopAt(d)
 	digits := d.Coeff.Append(make([]byte, 0, 32), 10)
-	dst = appendKeyInt(dst, int64(len(digits))+int64(d.Exponent))
+	dst = AppendIntKey(dst, int64(len(digits))+int64(d.Exponent))
 	digits = bytes.TrimRight(digits, "0")
 	if len(digits)%2 == 1 {
 		digits = append(digits, '0')

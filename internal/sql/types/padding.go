@@ -14,11 +14,11 @@ const maxRowPadding = 2 * MaxLen
 // MaxMissingPadding bounds that of a Column's Missing, which every node decodes with each version of the catalog.
 const MaxMissingPadding = 1 << 10
 
-func (k Kind) mayBePadded() bool { return k == KindPadded || k == KindArray }
+func (k Kind) MayBePadded() bool { return k == KindPadded || k == KindArray }
 
 // fieldPadding returns the spaces that the field at the front of src leaves out. A corrupt field has none.
 func fieldPadding(src []byte, kind Kind) (spaces int) {
-	if !kind.mayBePadded() {
+	if !kind.MayBePadded() {
 		return 0
 	}
 	length, n := binary.Uvarint(src)

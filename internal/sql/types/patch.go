@@ -38,7 +38,7 @@ func (c *RowCodec) AppendPatched(dst, old []byte, row []Value, set []bool) (valu
 			}
 			field = dst[start:]
 		}
-		if f.kind.mayBePadded() {
+		if f.kind.MayBePadded() {
 			fail.If(padding.add(field, f.kind))
 		}
 	}

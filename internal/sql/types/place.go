@@ -88,7 +88,7 @@ func (p *Place) Work(key keys.Key, value []byte) int {
 // padding returns the spaces that Read makes of a column among the fields, each of which a comparison goes through.
 func (p *Place) padding(value []byte) int {
 	last := len(p.kinds) - 1
-	if !Kind(p.kinds[last]).mayBePadded() {
+	if !Kind(p.kinds[last]).MayBePadded() {
 		return 0
 	}
 	count, nulls, src := splitRow(value)

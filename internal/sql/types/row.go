@@ -113,12 +113,12 @@ func (c *RowCodec) AppendPadded(dst []byte, row []Value) (_ []byte, spaces int) 
 	for i := range c.fields {
 		if v := c.fields[i].in(row); v.IsNull() {
 			dst[nulls+i/8] |= 1 << (i % 8)
-		} else if v.kind.isVarint() {
+		} else if v.kind.IsVarint() {
 			dst = binary.AppendVarint(dst, v.n)
 		} else {
 			requireRoom(dst)
 			start := len(dst)
-			if dst = appendField(dst, v); v.kind.mayBePadded() {
+			if dst = appendField(dst, v); v.kind.MayBePadded() {
 				fail.If(padding.add(dst[start:], v.kind))
 			}
 		}
@@ -158,18 +158,16 @@ func (c *RowCodec) DecodeFields(row []Value, want []bool, value []byte, slab *Sl
 		case i >= count:
 			v = f.Missing
 		case nulls[uint(i)/8]&(1<<(uint(i)%8)) != 0:
-		case f.kind.isVarint():
+		case f.kind.IsVarint():
 			n, size := readVarint(src)
 			if size <= 0 {
 				return 0, corrupt("row")
 			}
 			v, src = Value{kind: f.kind, n: n}, src[size:]
-		case wanted && f.kind.mayBePadded() && padding.add(src, f.kind) != nil:
+		case wanted && f.kind.MayBePadded() && padding.add(src, f.kind) != nil:
 			return 0, errRowTooLarge
-		case wanted && f.kind == KindJSON:
-			v, src = readStoredJSON(src)
 		default:
-			v, src = slab.readField(src, f.kind, wanted)
+			v, src = slab.ReadField(src, f.kind, wanted)
 		}
 		if wanted {
 			row[f.ordinal] = v
@@ -294,8 +292,8 @@ func DecodeValue(src []byte) (v Value, rest []byte, err error) {
 	return v, rest, nil
 }
 
-// isVarint reports whether a field of the kind is one varint, and its key that of an integer.
-func (k Kind) isVarint() bool {
+// IsVarint reports whether a field of the kind is one varint, and its key that of an integer.
+func (k Kind) IsVarint() bool {
 	return 1<<k&(1<<KindInt|1<<KindBool|1<<KindDate|1<<KindTimestamp) != uint32(0)
 }
 

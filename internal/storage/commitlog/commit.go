@@ -12,7 +12,6 @@ package commitlog
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
@@ -48,38 +47,98 @@ type Commit struct {
 	StagedWrites int
 }
 
+// A commit's flags.
+const (
+	// Most of a feed's commits are another gateway's, and have only their writes.
+	hasOrigin = 1 << iota
+	commuted
+	wrote
+	onlyName
+	stamped
+	countsStaged
+	encrypted
+)
+
 // Fields implements wire.Value.
 func (m *Commit) Fields(c *wire.Codec) {
-	outer := m.header(c)
+	if c.Decoding() {
+		c.Scan(m.decode)
+		return
+	}
+	m.encodeHeader(c)
 	wire.Slice(c, &m.Writes)
-	c.Use(outer)
 }
 
-// header codes all but the writes, for which it leaves the Codec in the commit's format. It returns the format that was in use.
-func (m *Commit) header(c *wire.Codec) (outer wire.Format) {
-	wire.Fixed(c, &m.Timestamp)
+// encodeHeader writes all but the writes.
+func (m *Commit) encodeHeader(c *wire.Codec) {
 	span := m.Timestamp - m.Start
-	wire.Int(c, &span)
-	if c.Decoding() {
-		m.Start = m.Timestamp - span
-	}
-	// Most of a feed's commits are another gateway's, and have only their writes.
-	hasOrigin, stamped, counts := m.Origin != 0, m.Format >= stampedSince, m.Format >= wire.Format10 && m.StagedWrites != 0
-	wire.Flags(c, &hasOrigin, &m.Commuted, &m.Wrote, &m.OnlyName, &stamped, &counts, &m.Encrypted)
-	if outer = c.Use(stampedSince - 1); stamped {
-		wire.Stamp(c, &m.Format)
-		c.Require(m.Format >= stampedSince)
-	}
-	if hasOrigin {
-		wire.Fixed(c, &m.Origin)
-		wire.Int(c, &m.Request)
-		wire.Int(c, &m.Reruns)
+	flags := flagIf(m.Origin != 0, hasOrigin) | flagIf(m.Commuted, commuted) | flagIf(m.Wrote, wrote) | flagIf(m.OnlyName, onlyName) |
+		flagIf(m.Format >= stampedSince, stamped) | flagIf(m.Format >= wire.Format10 && m.StagedWrites != 0, countsStaged) | flagIf(m.Encrypted, encrypted)
+	c.Print(func(b []byte) []byte {
+		b = binary.LittleEndian.AppendUint64(b, uint64(m.Timestamp))
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(span)), flags)
+		if flags&stamped != 0 {
+			b = binary.AppendUvarint(b, uint64(m.Format))
+		}
+		if flags&hasOrigin != 0 {
+			b = binary.LittleEndian.AppendUint64(b, uint64(m.Origin))
+			b = binary.AppendUvarint(binary.AppendUvarint(b, m.Request), uint64(m.Reruns))
+		}
+		return b
+	})
+	if flags&hasOrigin != 0 {
 		wire.Bytes(c, &m.Answer)
 	}
-	if counts && c.Since(wire.Format10) {
+	if flags&countsStaged != 0 {
 		wire.Int(c, &m.StagedWrites)
 	}
-	return outer
+}
+
+func flagIf(set bool, flag uint64) uint64 {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+// decode reads the commit at a place in data, and returns the next place, or wire.Bad. It uses the room of m.Writes again.
+func (m *Commit) decode(data []byte, at int) int {
+	timestamp, at := wire.FixedAt(data, at)
+	span, at := wire.IntAt(data, at)
+	flags, at := wire.IntAt(data, at)
+	var format, origin, request, reruns, staged uint64
+	var answer []byte
+	if flags&stamped != 0 {
+		if format, at = wire.IntAt(data, at); wire.Format(format) < stampedSince {
+			at = wire.Bad
+		}
+	}
+	if flags&hasOrigin != 0 {
+		origin, at = wire.FixedAt(data, at)
+		request, at = wire.IntAt(data, at)
+		reruns, at = wire.IntAt(data, at)
+		answer, at = wire.BytesAt(data, at)
+	}
+	if flags&countsStaged != 0 && wire.Format(format) >= wire.Format10 {
+		staged, at = wire.IntAt(data, at)
+	}
+	m.Format, m.Timestamp, m.Start = wire.Format(format), clock.Timestamp(timestamp), clock.Timestamp(timestamp-span)
+	m.Origin, m.Request, m.Reruns, m.Answer, m.StagedWrites = cluster.Boot(origin), request, int(reruns), answer, int(staged)
+	m.Commuted, m.Wrote, m.OnlyName, m.Encrypted = flags&commuted != 0, flags&wrote != 0, flags&onlyName != 0, flags&encrypted != 0
+
+	// Every write takes a byte at least, so a lying count cannot cost much memory.
+	count, at := wire.IntAt(data, at)
+	if count > uint64(len(data)-at) {
+		count, at = 0, wire.Bad
+	}
+	if count > uint64(cap(m.Writes)) {
+		m.Writes = make([]keys.Write, count)
+	}
+	m.Writes = m.Writes[:count]
+	for i := range m.Writes {
+		at = m.Writes[i].DecodeAt(data, at)
+	}
+	return at
 }
 
 // Entry is the content of a log entry: a closed timestamp, and then commits in timestamp order. The
@@ -112,63 +171,4 @@ func totalSize(entries []Entry) (bytes int) {
 		bytes += len(entry)
 	}
 	return bytes
-}
-
-// smallCommit is about the size of one with a short row or two.
-const smallCommit = 80
-
-// maxReused bounds the commits, and the writes, for which room is made at once or kept.
-const maxReused = 8 << 10
-
-// DecodeCommits appends the commits in data, which they point into.
-func DecodeCommits(commits []Commit, data []byte) ([]Commit, error) {
-	return decodeCommits(commits, nil, data)
-}
-
-// Decoder is DecodeCommits into memory that is used again.
-type Decoder struct {
-	commits []Commit
-	writes  []keys.Write
-}
-
-// Decode returns the commits in data. They, and their lists of writes, last until the next call.
-func (d *Decoder) Decode(data []byte) ([]Commit, error) {
-	if len(d.writes) < likelyWrites(data) {
-		d.writes = make([]keys.Write, min(2*likelyWrites(data), maxReused))
-	}
-	commits, err := decodeCommits(d.commits[:0], d.writes, data)
-	d.commits = commits
-	return commits, err
-}
-
-// Release lets go of the data that the last commits point into.
-func (d *Decoder) Release() {
-	writes := 0
-	for i := range d.commits {
-		writes += len(d.commits[i].Writes)
-	}
-	clear(d.writes[:min(writes, len(d.writes))])
-	if clear(d.commits); cap(d.commits) > maxReused {
-		d.commits = nil
-	}
-}
-
-func likelyWrites(data []byte) int { return min(len(data)/32+4, maxReused) }
-
-// decodeCommits puts the commits' writes in room while that lasts, and then in a few allocations.
-func decodeCommits(commits []Commit, room []keys.Write, data []byte) ([]Commit, error) {
-	commits = slices.Grow(commits, min(len(data)/smallCommit, maxReused))
-	c := wire.Decoder(data)
-	for c.More() {
-		if len(room) < 4 {
-			room = make([]keys.Write, likelyWrites(c.Buffer()))
-		}
-		commits = append(commits, Commit{Writes: room})
-		commit := &commits[len(commits)-1]
-		commit.Fields(&c)
-		if n := len(commit.Writes); n <= len(room) {
-			commit.Writes, room = commit.Writes[:n:n], room[n:]
-		}
-	}
-	return commits, c.Err()
 }

@@ -39,6 +39,9 @@ type subscription struct {
 	// sent and consumed count bytes. Subscribe.After moves on as commits are sent.
 	sent, consumed int64
 	expires        time.Duration
+	// backlog says that the subscriber is at another site, and has yet to catch up. Its feeds give way to commits meanwhile:
+	// on a narrow link a window of them would keep the entries that a fail-over needs waiting for many seconds.
+	backlog bool
 
 	// next is a feed that was filled together with another subscriber's, and out gathers its commits.
 	next *Feed
@@ -55,7 +58,23 @@ func (l *Logs) subscribe(from cluster.Process, m *Subscribe) {
 	l.subscriptions = slices.DeleteFunc(l.subscriptions, func(s *subscription) bool {
 		return s.subscriber.Node == from.Node && s.Name == m.Name
 	})
-	l.subscriptions = append(l.subscriptions, &subscription{Subscribe: *m, subscriber: from, expires: l.env.Now() + subscriptionLife})
+	far := l.epoch.SiteOf(from.Node) != l.epoch.SiteOf(l.board.Self.Node) && l.board.Format() >= wire.Format12
+	l.subscriptions = append(l.subscriptions, &subscription{Subscribe: *m, subscriber: from, expires: l.env.Now() + subscriptionLife, backlog: far})
+}
+
+// awaitsBacklog reports whether the next feed must wait, since it would overtake those of the backlog. A log that has ended is not worth that.
+func (s *subscription) awaitsBacklog(r *replica, readable, cut clock.Timestamp) bool {
+	if !s.backlog || s.sent > 0 && cut != cluster.Never || r.hasMoreThan(feedStep, s.After, readable) {
+		return false
+	}
+	s.backlog = s.consumed < s.sent
+	return s.backlog
+}
+
+// hasMoreThan reports whether the entries between two timestamps exceed so many bytes, or have a gap.
+func (r *replica) hasMoreThan(bytes int64, after, through clock.Timestamp) bool {
+	run := r.runAfter(after)
+	return run != nil && (run != r.head() || run.exceeds(run.indexAfter(after), run.indexAfter(through), bytes))
 }
 
 func (l *Logs) renew(m *Consumed) {
@@ -77,20 +96,20 @@ func (r *replica) each(after, through clock.Timestamp, visit func(*Commit) bool)
 		return after, 0
 	}
 	first, reached := run.indexAfter(after), after
-	var c Commit
+	var in Reader
 	for i, entry := range run.read(first, run.indexAfter(through-1)+1, feedStep) {
 		work += len(entry.Commits())
-		for in := wire.Decoder(entry.Commits()); in.More(); {
-			c = Commit{Writes: c.Writes}
-			if c.Fields(&in); in.Err() != nil {
-				return reached, work
-			}
+		for in.Reset(entry.Commits()); in.Next(); {
+			c := &in.Commit
 			if work += writeWork * len(c.Writes); after < c.Timestamp && c.Timestamp <= through {
 				reached = c.Timestamp
-				if !visit(&c) {
+				if !visit(c) {
 					return reached, work
 				}
 			}
+		}
+		if in.Err() != nil {
+			return reached, work
 		}
 		reached = min(run.closedBefore(first+uint64(i)+1), through)
 	}
@@ -135,6 +154,9 @@ func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool
 			return true, false
 		}
 		if readable > s.After {
+			if s.awaitsBacklog(r, readable, cut) {
+				return true, false
+			}
 			if s.next == nil && l.takesRaw(s) {
 				s.next = r.rawFeed(s, readable)
 			}
@@ -149,6 +171,7 @@ func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool
 	m.Missing = m.Through == s.After
 	m.Gone = m.Missing && (m.Gone || cut != cluster.Never) && (r == nil || !r.mayMend())
 	s.After, s.sent = m.Through, s.sent+int64(len(m.Commits))
+	m.backlog = s.backlog && s.sent > 0
 	l.env.Send(s.subscriber.Node, actor.Frontier, m)
 	return !m.Missing, more && !m.Missing
 }
@@ -198,15 +221,15 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 	for _, s := range group {
 		s.out = wire.Encoder(make([]byte, 0, min(s.last+s.last/4, feedStep)))
 	}
-	var tables tableList
+	var tables TableList
 	audience := audience{group: group}
 	through, _ = r.each(group[0].After, through, func(c *Commit) bool {
-		tables.note(c.Writes)
+		tables.Note(c.Writes)
 		audience.add(c)
 		return true
 	})
 	for _, s := range group {
-		s.next = &Feed{ID: s.ID, After: s.After, Through: through, Commits: s.out.Buffer(), Tables: tables.list}
+		s.next = &Feed{ID: s.ID, After: s.After, Through: through, Commits: s.out.Buffer(), Tables: tables.List}
 		s.last, s.out = len(s.next.Commits), wire.Codec{}
 		if cap(s.wanted) > keys.Buckets {
 			s.wanted = nil
@@ -214,22 +237,14 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 	}
 }
 
-// tableList collects the tables that a feed's commits have written, of which one commit may have a million.
-type tableList struct {
-	list   []TableWrites
+// TableList collects what Feed.Tables says of some commits, of which one may have written a million tables.
+type TableList struct {
+	List   []TableWrites
 	places map[keys.Table]int
 }
 
-// TablesWritten returns what Feed.Tables would say of the commits of a raw feed.
-func TablesWritten(commits []Commit) []TableWrites {
-	var tables tableList
-	for i := range commits {
-		tables.note(commits[i].Writes)
-	}
-	return tables.list
-}
-
-func (l *tableList) note(writes []keys.Write) {
+// Note adds the writes of a commit.
+func (l *TableList) Note(writes []keys.Write) {
 	for i := range writes {
 		w := &writes[i]
 		if t := l.entry(w.Key.Table()); w.Op != keys.Insert {
@@ -238,24 +253,24 @@ func (l *tableList) note(writes []keys.Write) {
 	}
 }
 
-func (l *tableList) entry(table keys.Table) *TableWrites {
+func (l *TableList) entry(table keys.Table) *TableWrites {
 	const searched = 12 // Most feeds have no more tables, and never need the map.
-	for i := range l.list[:min(len(l.list), searched)] {
-		if l.list[i].Table == table {
-			return &l.list[i]
+	for i := range l.List[:min(len(l.List), searched)] {
+		if l.List[i].Table == table {
+			return &l.List[i]
 		}
 	}
 	if i, known := l.places[table]; known {
-		return &l.list[i]
+		return &l.List[i]
 	}
-	if len(l.list) == searched {
+	if len(l.List) == searched {
 		l.places = map[keys.Table]int{}
 	}
 	if l.places != nil {
-		l.places[table] = len(l.list)
+		l.places[table] = len(l.List)
 	}
-	l.list = append(l.list, TableWrites{table, keys.NoColumns})
-	return &l.list[len(l.list)-1]
+	l.List = append(l.List, TableWrites{table, keys.NoColumns})
+	return &l.List[len(l.List)-1]
 }
 
 // audience finds the subscribers that have a share of a commit, in a time that hardly grows with those that have none.
@@ -302,9 +317,9 @@ func (a *audience) add(c *Commit) {
 // add encodes the subscriber's share of a commit.
 func (s *subscription) add(c *Commit) {
 	if c.Origin == s.subscriber.Boot {
-		c.header(&s.out)
+		c.encodeHeader(&s.out)
 	} else {
-		(&Commit{Format: c.Format, Timestamp: c.Timestamp, Start: c.Timestamp}).header(&s.out)
+		(&Commit{Format: c.Format, Timestamp: c.Timestamp, Start: c.Timestamp}).encodeHeader(&s.out)
 	}
 	count, size := len(s.wanted), 0
 	for _, i := range s.wanted {

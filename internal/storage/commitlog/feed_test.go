@@ -32,7 +32,6 @@ func TestRawFeedTellsWhatAFilteredOneDoes(t *testing.T) {
 	r.write()
 	p.env.Settle()
 
-	var decoder Decoder
 	for after := clock.Timestamp(5); after < last; after++ {
 		for through := after + 1; through <= last; through++ {
 			s := &subscription{Subscribe: Subscribe{After: after, Buckets: keys.All}, subscriber: p.board.Self}
@@ -43,11 +42,13 @@ func TestRawFeedTellsWhatAFilteredOneDoes(t *testing.T) {
 				continue
 			}
 			r.fill([]*subscription{s}, through/10*10)
-			commits, err := decoder.Decode(raw.Commits)
+			commits, err := DecodeCommits(nil, raw.Commits)
+			var written TableList
 			var encoded []byte
 			changed := map[keys.Table]keys.ColumnMask{}
 			for i := range commits {
 				encoded = wire.Append(encoded, &commits[i])
+				written.Note(commits[i].Writes)
 				for _, w := range commits[i].Writes {
 					if before, known := changed[w.Key.Table()]; known {
 						w.Changed = before.Union(w.Changed)
@@ -58,12 +59,11 @@ func TestRawFeedTellsWhatAFilteredOneDoes(t *testing.T) {
 			if err != nil || raw.Through != s.next.Through || !slices.Equal(encoded, s.next.Commits) {
 				t.Fatalf("(%d, %d]: the raw feed ends at %d, with %v and %v", after, through, raw.Through, commits, err)
 			}
-			tables := TablesWritten(commits)
+			tables := written.List
 			wrong := slices.ContainsFunc(tables, func(w TableWrites) bool { return changed[w.Table] != w.Changed })
 			if wrong || len(tables) != len(changed) || !reflect.DeepEqual(tables, s.next.Tables) {
 				t.Fatalf("(%d, %d] is said to have written %v, and has written %v", after, through, tables, changed)
 			}
-			decoder.Release()
 		}
 	}
 }

@@ -46,9 +46,11 @@ func TestCommitsOfSeveralFormatsNameTheirOwn(t *testing.T) {
 	in := wire.Decoder(data)
 	for _, format := range formats {
 		var c Commit
-		if c.header(&in); !in.Since(format) || in.Since(format+1) {
-			t.Errorf("a commit of format %d is read in another", format)
+		if format < stampedSince {
+			format = 0
 		}
-		wire.Slice(&in, &c.Writes)
+		if c.Fields(&in); c.Format != format || in.Err() != nil {
+			t.Errorf("a commit of format %d is read in %d, with %v", format, c.Format, in.Err())
+		}
 	}
 }

@@ -138,7 +138,12 @@ type Feed struct {
 	// Raw says that Commits are the entries' own, with every bucket's writes. Otherwise Tables are all that the commits wrote, in any bucket.
 	Raw    bool
 	Tables []TableWrites
+	// backlog is that of its subscription. It is set only from format 12 on.
+	backlog bool
 }
+
+// CanWait tells the transport whether it is Bulk.
+func (m *Feed) CanWait() bool { return m.backlog }
 
 // TableWrites says that a table was written, and what that changed in the rows which it had. An insertion
 // changes NoColumns of those, and a deletion the Whole.
@@ -286,7 +291,7 @@ func (m *Subscribe) Fields(c *wire.Codec) {
 func (m *Feed) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.ID)
 	wire.Bool(c, &m.Missing)
-	wire.Flags(c, &m.Gone, &m.Raw)
+	wire.Flags(c, &m.Gone, &m.Raw, &m.backlog)
 	wire.Fixed(c, &m.After)
 	wire.Fixed(c, &m.Through)
 	wire.Bytes(c, &m.Commits)

@@ -4,31 +4,35 @@ import (
 	"fmt"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
 )
 
-// CheckOrder returns an error unless the commits' timestamps rise, from above the last entry's closed timestamp to at most this one's.
-// Stores apply whatever comes, so an entry that breaks this would change snapshots that have been read already.
-func (e Entry) CheckOrder(lastClosed clock.Timestamp) error {
-	var (
-		commit Commit
-		write  keys.Write
-		count  uint64
-	)
-	last, c := lastClosed, wire.Decoder(e.Commits())
-	for c.More() {
-		outer := commit.header(&c)
-		for wire.Int(&c, &count); count > 0 && c.Err() == nil; count-- {
-			write.Fields(&c)
-		}
-		if c.Use(outer); c.Err() == nil && commit.Timestamp <= last {
-			return fmt.Errorf("a commit at %d follows the timestamp %d", commit.Timestamp, last)
-		}
-		last = commit.Timestamp
+// Order checks what an adjudicator puts in its log. Stores apply whatever comes, so a commit that is out of order would change
+// snapshots that have been read already.
+type Order struct {
+	// Last is the timestamp of the last commit, or the closed one of the last entry if that came later.
+	Last clock.Timestamp
+}
+
+// Add returns an error unless a commit lies above all before it, and can be read back.
+func (o *Order) Add(c *Commit) error {
+	if c.Timestamp <= o.Last {
+		return fmt.Errorf("a commit at %d follows the timestamp %d", c.Timestamp, o.Last)
 	}
-	if c.Err() == nil && e.Closed() < last {
-		return fmt.Errorf("an entry is closed at %d, below the timestamp %d", e.Closed(), last)
+	for i := range c.Writes {
+		if !c.Writes[i].IsWellFormed() {
+			return wire.ErrMalformed
+		}
 	}
-	return c.Err()
+	o.Last = c.Timestamp
+	return nil
+}
+
+// Close returns an error unless an entry can be closed at a timestamp.
+func (o *Order) Close(closed clock.Timestamp) error {
+	if closed < o.Last {
+		return fmt.Errorf("an entry is closed at %d, below the timestamp %d", closed, o.Last)
+	}
+	o.Last = closed
+	return nil
 }

@@ -1,57 +1,46 @@
 package commitlog
 
 import (
+	"errors"
 	"testing"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/wire"
 )
-
-func entryStamped(closed clock.Timestamp, stamps ...clock.Timestamp) Entry {
-	out := wire.Encoder(NewEntry(0))
-	write := keys.Write{Op: keys.Insert, Key: keys.Append(nil, keys.FirstUserTable, []byte("some key")), Value: make([]byte, 30)}
-	for _, at := range stamps {
-		c := Commit{Format: wire.Spoken.Newest, Timestamp: at, Start: at - 1, Origin: 1, Answer: []byte("answer"), Writes: []keys.Write{write, write, write}}
-		c.Fields(&out)
-	}
-	entry := Entry(out.Buffer())
-	entry.Close(closed)
-	return entry
-}
 
 func TestOrderOfAnEntryIsChecked(t *testing.T) {
 	const lastClosed = 10
-	whole := entryStamped(20, 11, 12, 20)
+	key := keys.Append(nil, keys.FirstUserTable, []byte("some key"))
+	check := func(write keys.Write, closed clock.Timestamp, stamps ...clock.Timestamp) (err error) {
+		o := Order{Last: lastClosed}
+		for _, at := range stamps {
+			err = errors.Join(err, o.Add(&Commit{Timestamp: at, Writes: []keys.Write{write}}))
+		}
+		return errors.Join(err, o.Close(closed))
+	}
+	write := keys.Write{Op: keys.Insert, Key: key, Value: make([]byte, 30)}
 	for name, c := range map[string]struct {
-		entry Entry
+		err   error
 		right bool
 	}{
-		"in order":              {whole, true},
-		"empty":                 {entryStamped(lastClosed), true},
-		"closed below the last": {entryStamped(9), false},
-		"a closed timestamp":    {entryStamped(20, lastClosed), false},
-		"a repeated timestamp":  {entryStamped(20, 11, 12, 12), false},
-		"a falling timestamp":   {entryStamped(20, 12, 11), false},
-		"above its own close":   {entryStamped(20, 11, 21), false},
-		"cut short":             {whole[:len(whole)-1], false},
+		"in order":                   {check(write, 20, 11, 12, 20), true},
+		"empty":                      {check(write, lastClosed), true},
+		"closed below the last":      {check(write, 9), false},
+		"a closed timestamp":         {check(write, 20, lastClosed), false},
+		"a repeated timestamp":       {check(write, 20, 11, 12, 12), false},
+		"a falling timestamp":        {check(write, 20, 12, 11), false},
+		"above its own close":        {check(write, 20, 11, 21), false},
+		"a key that is cut short":    {check(keys.Write{Op: keys.Delete, Key: key[:keys.HeaderLen-1]}, 20, 11), false},
+		"an insertion with no value": {check(keys.Write{Op: keys.Insert, Key: key}, 20, 11), false},
+		"a write with no op":         {check(keys.Write{Key: key, Value: write.Value}, 20, 11), false},
+		"a deletion with a value":    {check(keys.Write{Op: keys.Delete, Key: key, Value: write.Value}, 20, 11), false},
+		"an op beyond the last":      {check(keys.Write{Op: keys.Delete + 1, Key: key, Value: write.Value}, 20, 11), false},
 	} {
-		if err := c.entry.CheckOrder(lastClosed); (err == nil) != c.right {
-			t.Errorf("%s: %v", name, err)
+		if (c.err == nil) != c.right {
+			t.Errorf("%s: %v", name, c.err)
 		}
 	}
-}
-
-func BenchmarkCheckOrder(b *testing.B) {
-	var stamps []clock.Timestamp
-	for at := range clock.Timestamp(300) {
-		stamps = append(stamps, at+1)
+	if o := (Order{Last: lastClosed}); o.Close(20) != nil || o.Add(&Commit{Timestamp: 20}) == nil {
+		t.Error("a commit may have the timestamp at which the last entry was closed")
 	}
-	entry := entryStamped(300, stamps...)
-	for b.Loop() {
-		if err := entry.CheckOrder(0); err != nil {
-			b.Fatal(err)
-		}
-	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(stamps)), "ns/commit")
 }

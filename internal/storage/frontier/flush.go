@@ -51,6 +51,18 @@ func (s *flushSchedule) due(view *cluster.View, epoch *cluster.Epoch, frontier c
 	return true
 }
 
+// inTurn reports whether a node's turn has come more lately than that of any other member of its site. Its large merges then run, so
+// each bucket has a copy at rest, and each site a majority of voters.
+func inTurn(epoch *cluster.Epoch, self *cluster.Peer, now clock.Timestamp) bool {
+	neighbours := 0
+	for i := range epoch.Members {
+		if epoch.Members[i].Site == self.Site {
+			neighbours++
+		}
+	}
+	return now.Sub(lastTurn(epoch, self, usualRound, now)) < usualRound/time.Duration(max(neighbours, 1))
+}
+
 // lastTurn returns when a node's turn last came, in rounds of a length. A site's nodes are as far apart as they can
 // be, and the other sites' come between them.
 func lastTurn(epoch *cluster.Epoch, self *cluster.Peer, round time.Duration, now clock.Timestamp) clock.Timestamp {

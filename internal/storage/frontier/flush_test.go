@@ -37,3 +37,25 @@ func TestStoresFlushInTurnAlsoAfterACheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestOneNodeOfEachSiteIsInTurn(t *testing.T) {
+	epoch := &cluster.Epoch{}
+	for n, site := range "abbccc" {
+		epoch.Members = append(epoch.Members, cluster.Member{ID: cluster.NodeID(fmt.Sprint(n)), Site: cluster.Site(site)})
+	}
+	had := map[cluster.NodeID]bool{}
+	for now := time.Hour; now < time.Hour+usualRound; now += 70 * time.Millisecond {
+		var sites cluster.Site
+		for _, m := range epoch.Members {
+			if inTurn(epoch, &cluster.Peer{Process: cluster.Process{Node: m.ID}, Site: m.Site}, clock.Timestamp(now)) {
+				sites, had[m.ID] = sites+m.Site, true
+			}
+		}
+		if sites != "abc" {
+			t.Fatalf("at %v the nodes in turn are of the sites %q", now, sites)
+		}
+	}
+	if len(had) != len(epoch.Members) {
+		t.Errorf("only %v have had a turn", had)
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/budget"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
@@ -58,10 +59,13 @@ type Follower struct {
 	sources   []*source
 	flushes   flushSchedule
 	// flushedAt is the frontier at which it was last flushed for another store's sake.
-	flushedAt clock.Timestamp
-	tending   actor.Every
+	flushedAt          clock.Timestamp
+	tending, reviewing actor.Every
 	// fromTheStart says that the store was empty when the process began, and has skipped no commits since.
 	fromTheStart bool
+
+	// outcomes is room for the next ones.
+	outcomes []commitlog.Commit
 
 	search      gapSearch
 	punctuality punctuality
@@ -75,7 +79,7 @@ func NewFollower(env actor.Env, board *cluster.Board, s *store.Store, compile st
 		env: env, board: board, store: s, written: new(Written), latest: &cluster.Epoch{},
 		server: store.NewServer(env, s), copier: store.NewCopier(env, board, s), fromTheStart: s.Frontier() == 0,
 	}
-	f.server.Compile, f.server.Summarize = compile, summarize
+	f.server.Compile, f.server.Summarize, s.Shortcuts = compile, summarize, board.Shortcuts
 	f.verifier = verify.New(env, board, s, f.server)
 	f.written.noteAll(s.Frontier())
 	f.publish()
@@ -175,6 +179,9 @@ func (f *Follower) Flush() time.Duration {
 		f.publish()
 	}
 	f.punctuality.note(f.board.Clock.Now().Sub(f.store.Frontier()), f.following.Number, now)
+	if f.reviewing.Due(now, budget.ReviewEvery) && f.latest.Number > 0 {
+		f.board.Budget.Review(commitsAreLate(view), inTurn(f.latest, view.Self(), f.board.Clock.Now()))
+	}
 	for more := true; more && f.mayAdvance(view, now); {
 		more = f.advance()
 	}
@@ -184,7 +191,7 @@ func (f *Follower) Flush() time.Duration {
 			f.written.noteAll(f.store.Frontier() + 1) // The gateway may have kept wrong rows from that store.
 		}
 		f.repair(view, now)
-		f.replay.tend(view, f.store.Frontier(), now)
+		f.replay.tend(view, f.store.Frontier(), &f.board.Budget)
 		f.flushForPredecessors(view)
 		f.store.Tend(view)
 		f.board.StagedAfter.Store(int64(f.store.StagedAfter()))
@@ -247,9 +254,7 @@ func (f *Follower) advance() (linked bool) {
 			apply(c.Timestamp, c.Writes)
 			writes += len(c.Writes)
 			if c.Origin == f.board.Self.Boot {
-				outcome := *c
-				outcome.Writes = nil // The next feed takes their memory.
-				news.Outcomes = append(news.Outcomes, &outcome)
+				news.Outcomes = append(news.Outcomes, f.keep(c))
 			}
 			first.pop()
 		}
@@ -264,6 +269,18 @@ func (f *Follower) advance() (linked bool) {
 		f.store.FlushSoon()
 	}
 	return linked
+}
+
+// keep returns a copy of a commit without its writes, whose memory the next takes. Several copies share an allocation.
+func (f *Follower) keep(c *commitlog.Commit) *commitlog.Commit {
+	const together = 16
+	if len(f.outcomes) == 0 {
+		f.outcomes = make([]commitlog.Commit, together)
+	}
+	kept := &f.outcomes[0]
+	*kept, f.outcomes = *c, f.outcomes[1:]
+	kept.Writes = nil
+	return kept
 }
 
 func (f *Follower) publish() {

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/storage/commitlog"
 )
 
 // Invariants implements actor.Checked.
@@ -48,12 +49,16 @@ func (s *source) check(frontier, closedBefore clock.Timestamp) error {
 		return fmt.Errorf("remembers %d subscriptions", len(s.ids))
 	}
 	last := frontier
-	for _, feed := range s.pending {
-		if len(feed.commits) == 0 {
-			return fmt.Errorf("keeps a feed that is used up")
+	for i, feed := range s.pending {
+		commits, err := commitlog.DecodeCommits(nil, feed.commits)
+		if i == 0 {
+			commits, err = commitlog.DecodeCommits([]commitlog.Commit{*s.next()}, s.reader.Rest())
 		}
-		for i := range feed.commits {
-			at := feed.commits[i].Timestamp
+		if len(commits) == 0 || err != nil {
+			return fmt.Errorf("keeps a feed that is used up or malformed")
+		}
+		for i := range commits {
+			at := commits[i].Timestamp
 			if at <= last || at > s.closed {
 				return fmt.Errorf("has a commit at %d to apply after %d, and is closed at %d", at, last, s.closed)
 			}

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/budget"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/storage/store"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 	replayCredit = 100 * time.Millisecond
 )
 
-// punctuality judges whether the frontier is on time. Copies and replays give way to commits by that.
+// punctuality judges whether the frontier is on time. All background work gives way to commits by that.
 type punctuality struct {
 	late   bool
 	period actor.Every
@@ -35,7 +35,7 @@ type punctuality struct {
 
 // note takes how far the frontier trails the clock, just before it is moved.
 func (p *punctuality) note(lag time.Duration, epoch cluster.EpochNumber, now time.Duration) {
-	if p.worst = max(p.worst, lag); !p.period.Due(now, store.PaceEvery) {
+	if p.worst = max(p.worst, lag); !p.period.Due(now, budget.ReviewEvery) {
 		return
 	}
 	if p.usual = min(p.usual+usualDrift, p.worst); epoch != p.epoch {
@@ -44,27 +44,39 @@ func (p *punctuality) note(lag time.Duration, epoch cluster.EpochNumber, now tim
 	p.late, p.worst = p.worst > p.usual+lateBy, lag
 }
 
-// replayPace holds back a store that is far behind its neighbours. The voter that feeds it also makes commits durable, and
+// commitsAreLate reports whether a node that this one could hold up is late: one of its site, or any if none there serves.
+// A site that returns lives on the others' logs and stores.
+func commitsAreLate(view *cluster.View) bool {
+	var siteServes, lateHere, lateAnywhere bool
+	for i := range view.Peers {
+		if p := &view.Peers[i]; p.Alive && p.Status.Ready {
+			here, late := p.Site == view.Self().Site, p.Status.Store.Late
+			siteServes, lateHere, lateAnywhere = siteServes || here, lateHere || here && late, lateAnywhere || late
+		}
+	}
+	return lateHere || lateAnywhere && !siteServes
+}
+
+// replayPace holds back a store that is far behind the others. The voter that feeds it also makes commits durable, and
 // is sent more credit only as the feeds are applied.
 type replayPace struct {
 	replaying bool
-	throttle  store.Throttle
 	share     float64
 	// What has been applied is paid for at paidAt.
 	paidAt time.Duration
 }
 
-// tend finds out whether the store is replaying. If no node of its site serves there is nobody to give way to, and clients are waiting.
-func (r *replayPace) tend(view *cluster.View, frontier clock.Timestamp, now time.Duration) {
+// tend finds out whether the store is replaying. If no node serves there is nobody to give way to, and clients are waiting.
+func (r *replayPace) tend(view *cluster.View, frontier clock.Timestamp, spare *budget.Budget) {
 	ahead := func(p cluster.Peer) bool {
-		return p.Alive && p.Site == view.Self().Site && p.Status.Ready && p.Status.Store.Frontier.Sub(frontier) > closeBehind
+		return p.Alive && p.Status.Ready && p.Status.Store.Frontier.Sub(frontier) > closeBehind
 	}
 	if !slices.ContainsFunc(view.Peers, ahead) {
 		*r = replayPace{}
 		return
 	}
 	// The square spans more: from what full cores can spare, to more than a store can apply.
-	share := r.throttle.Share(view, now)
+	share := spare.Share(budget.Replay)
 	r.replaying, r.share = true, share*share
 }
 

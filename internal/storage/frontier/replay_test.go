@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/budget"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 )
@@ -39,22 +40,28 @@ func TestFrontierIsLateOnlyAgainstWhatIsUsual(t *testing.T) {
 func TestReplayGivesWayAndStillGains(t *testing.T) {
 	for name, c := range map[string]struct {
 		serves, late bool
+		site         cluster.Site
 		// writes are those of 100 ms of the log, and the speeds in its seconds a second.
 		writes, least, most int
 	}{
-		"on time":              {true, false, 30_000, 200, 260},
-		"a neighbour is late":  {true, true, 30_000, 3, 5},
-		"the log is near idle": {true, true, 10, 450, 550},
-		"near idle, on time":   {true, false, 10, 1000, 3000},
-		"nobody serves":        {false, true, 30_000, 1000, 3000},
+		"on time":              {true, false, "", 30_000, 200, 260},
+		"a neighbour is late":  {true, true, "", 30_000, 3, 5},
+		"the log is near idle": {true, true, "", 10, 450, 550},
+		"near idle, on time":   {true, false, "", 10, 1000, 3000},
+		"a site returns":       {true, true, "far", 30_000, 3, 5},
+		"nobody serves":        {false, true, "", 30_000, 1000, 3000},
 	} {
 		neighbour := &cluster.Status{Ready: c.serves, Store: cluster.StoreStatus{Frontier: clock.Timestamp(100 * time.Hour), Late: c.late}}
-		view := &cluster.View{Peers: []cluster.Peer{{Alive: true, Status: new(cluster.Status)}, {Alive: true, Status: neighbour}}}
+		view := &cluster.View{Peers: []cluster.Peer{{Alive: true, Status: new(cluster.Status)}, {Alive: true, Site: c.site, Status: neighbour}}}
 		var r replayPace
+		var spare budget.Budget
 		var frontier clock.Timestamp
 		const length = 20 * time.Second
 		for now := time.Duration(0); now < length; now += ms / 20 {
-			if r.tend(view, frontier, now); now >= r.paidAt {
+			if now%budget.ReviewEvery == 0 {
+				spare.Review(commitsAreLate(view), true)
+			}
+			if r.tend(view, frontier, &spare); now >= r.paidAt {
 				frontier = frontier.Add(100 * ms)
 				r.charge(100*ms, c.writes, now)
 			}

@@ -43,8 +43,8 @@ type source struct {
 	pending []pendingFeed
 	// links are the timestamps of those of their commits that link a stage.
 	links []clock.Timestamp
-	// spare, if not nil, is the decoder of a feed that has been applied.
-	spare *commitlog.Decoder
+	// reader has the first commit that is not applied, which is of the first pending feed. surveyor is for each feed as it comes.
+	reader, surveyor commitlog.Reader
 
 	// id is the subscription's, or 0 if there is none.
 	id     uint64
@@ -72,11 +72,10 @@ type source struct {
 }
 
 type pendingFeed struct {
-	id      uint64
-	size    int64
-	commits []commitlog.Commit
-	// decoder has their memory.
-	decoder *commitlog.Decoder
+	id   uint64
+	size int64
+	// commits are encoded, and known to be well formed.
+	commits []byte
 }
 
 // receive takes a feed of the current subscription or a former one. On a narrow link a subscription is
@@ -96,10 +95,7 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 		}
 		return
 	}
-	if s.spare == nil {
-		s.spare = new(commitlog.Decoder)
-	}
-	commits, err := s.spare.Decode(m.Commits)
+	found, err := s.survey(m)
 	if err != nil || m.After > s.closed || m.Through < m.After {
 		if current {
 			f.unsubscribe(s) // A feed was lost. Ask again from where we are.
@@ -109,24 +105,13 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	if from == s.holder || m.Through > s.closed {
 		s.heard = f.env.Now()
 	}
-	tables := m.Tables
-	if m.Raw {
-		tables = commitlog.TablesWritten(commits)
-	}
-	for _, t := range tables {
+	for _, t := range found.tables {
 		f.written.Note(t.Table, t.Changed, m.Through)
-		if t.Table == keys.DroppedTable {
-			f.written.noteDrops(commits)
+	}
+	if s.links = append(s.links, found.links...); len(found.fresh) > 0 {
+		if s.pending = append(s.pending, pendingFeed{m.ID, int64(len(m.Commits)), found.fresh}); len(s.pending) == 1 {
+			s.beginFeed()
 		}
-	}
-	for len(commits) > 0 && commits[0].Timestamp <= s.closed {
-		commits = commits[1:]
-	}
-	if slices.ContainsFunc(tables, func(t commitlog.TableWrites) bool { return t.Table == keys.EndingTable }) {
-		f.noteLinks(s, commits)
-	}
-	if len(commits) > 0 {
-		s.pending, s.spare = append(s.pending, pendingFeed{m.ID, int64(len(m.Commits)), commits, s.spare}), nil
 	} else if current {
 		s.consumed += int64(len(m.Commits))
 	}
@@ -139,37 +124,69 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	}
 }
 
-// noteLinks finds the large commits among those that have arrived.
-func (f *Follower) noteLinks(s *source, commits []commitlog.Commit) {
-	for i := range commits {
-		if link := staged.LinkIn(commits[i].Writes); link != nil {
-			s.links = append(s.links, commits[i].Timestamp)
+// findings are what must be known of a feed before any of it is applied.
+type findings struct {
+	// tables are those that it has written or dropped.
+	tables []commitlog.TableWrites
+	// fresh are its commits that had not arrived yet, and links the timestamps of those of them that link a stage.
+	fresh []byte
+	links []clock.Timestamp
+}
+
+func (s *source) survey(m *commitlog.Feed) (findings, error) {
+	found := findings{fresh: m.Commits}
+	var tables commitlog.TableList
+	in := &s.surveyor
+	defer in.Reset(nil)
+	for in.Reset(m.Commits); in.Next(); {
+		c := &in.Commit
+		tables.Note(c.Writes)
+		if c.Timestamp <= s.closed {
+			found.fresh = in.Rest()
+		} else if link := staged.LinkIn(c.Writes); link != nil {
+			found.links = append(found.links, c.Timestamp)
 			for _, table := range link.Tables {
-				f.written.Note(table.ID, table.Changed, commits[i].Timestamp)
+				found.tables = append(found.tables, commitlog.TableWrites{Table: table.ID, Changed: table.Changed})
+			}
+		}
+		for i := range c.Writes {
+			// The stores discard its rows, so a later read finds none, and that must not be taken for what an earlier snapshot has.
+			if table, dropped := c.Writes[i].Key.DroppedTable(); dropped {
+				found.tables = append(found.tables, commitlog.TableWrites{Table: table, Changed: keys.Whole})
 			}
 		}
 	}
+	found.tables = slices.Concat(found.tables, tables.List, m.Tables)
+	return found, in.Err()
 }
 
-// next returns the first commit that has not been applied, or nil.
+// next returns the first commit that has not been applied, or nil. It lasts until pop.
 func (s *source) next() *commitlog.Commit {
 	if len(s.pending) == 0 {
 		return nil
 	}
-	return &s.pending[0].commits[0]
+	return &s.reader.Commit
 }
 
 func (s *source) pop() {
-	feed := &s.pending[0]
-	if feed.commits = feed.commits[1:]; len(feed.commits) > 0 {
+	if s.reader.Next() {
 		return
 	}
-	if feed.id == s.id {
+	if feed := &s.pending[0]; feed.id == s.id {
 		s.consumed += feed.size
 	}
-	feed.decoder.Release()
-	s.spare, s.pending[0] = feed.decoder, pendingFeed{}
-	s.pending = s.pending[1:]
+	s.pending[0], s.pending = pendingFeed{}, s.pending[1:]
+	s.beginFeed()
+}
+
+// beginFeed turns to the first pending feed, if there is any.
+func (s *source) beginFeed() {
+	if len(s.pending) == 0 {
+		s.reader.Reset(nil)
+		return
+	}
+	s.reader.Reset(s.pending[0].commits)
+	s.reader.Next()
 }
 
 func (f *Follower) unsubscribe(s *source) {
@@ -202,7 +219,7 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 			f.tryNearerHolder(s, view, now)
 		case holder.Status.SlowDisk && hasWellHolder(s, view):
 			f.unsubscribe(s)
-		case s.consumed > s.reported+commitlog.FeedWindow/8 || now > s.told+keepAlive:
+		case s.consumed > s.reported+commitlog.FeedWindow/8 || now > s.told+keepAlive, s.hasRunDry(now):
 			s.reported, s.told = s.consumed, now
 			f.env.Send(s.holder, actor.CommitLog, &commitlog.Consumed{ID: s.id, Bytes: s.consumed})
 		}
@@ -211,6 +228,11 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 	if s.id == 0 && (len(s.pending) == 0 || s.closed == f.store.Frontier()) {
 		f.subscribe(s, view, now)
 	}
+}
+
+// hasRunDry reports whether feeds have stopped, and their holder has yet to hear that all are used. One that has sent a backlog waits for that.
+func (s *source) hasRunDry(now time.Duration) bool {
+	return s.consumed > s.reported && len(s.pending) == 0 && now > s.heard+retryPause
 }
 
 func (s *source) noteTrickle(m *transport.Trickling, view *cluster.View, now time.Duration) {

@@ -5,7 +5,6 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/storage/commitlog"
 )
 
 // Written tells when each table was last written, in any bucket, and when each part of its rows last changed. It lets
@@ -43,18 +42,6 @@ func (w *Written) Note(table keys.Table, changed keys.ColumnMask, ts clock.Times
 func raise(stamp *atomic.Int64, ts clock.Timestamp) {
 	if stamp.Load() < int64(ts) {
 		stamp.Store(int64(ts))
-	}
-}
-
-// noteDrops counts the dropping of a table as a write to it. The stores discard its rows, so a later
-// read finds none, and that must not be taken for what an earlier snapshot has.
-func (w *Written) noteDrops(commits []commitlog.Commit) {
-	for i := range commits {
-		for _, write := range commits[i].Writes {
-			if table, dropped := write.Key.DroppedTable(); dropped {
-				w.Note(table, keys.Whole, commits[i].Timestamp)
-			}
-		}
 	}
 }
 

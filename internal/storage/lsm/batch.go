@@ -178,6 +178,7 @@ func (b *Batch) write(changes []change) (written []slice, _ error) {
 			return nil, err // The next Open removes the tables.
 		}
 		written = append(written, s)
+		b.db.Counters.Written.Add(uint64(s.size))
 	}
 	for len(b.lost) > 0 {
 		written = append(written, b.takeLost())

@@ -48,8 +48,8 @@ func (w *blockWriter) add(e *entry, common int) {
 		}
 		data = append(data, e.prefix)
 	}
-	w.data = append(append(data, e.key[shared:]...), e.value...)
-	w.last = append(w.last[:0], e.key...)
+	w.data = appendShort(appendShort(data, e.key[shared:]), e.value)
+	w.last = appendShort(w.last[:0], e.key)
 }
 
 // finish returns the block, which lasts until the next add.
@@ -57,6 +57,21 @@ func (w *blockWriter) finish() []byte {
 	block := le.AppendUint32(append(w.data, w.restarts...), uint32(len(w.restarts)/4))
 	w.data, w.restarts, w.untilRestart = block[:0], w.restarts[:0], 0
 	return block
+}
+
+// keyRoom lets appendShort take its short way for most keys.
+const keyRoom = 128
+
+// appendShort is append for what mostly has a few bytes, of which the call to copy them would cost more than the copy.
+// It may read some bytes beyond src's length, and spoil some beyond the result's.
+func appendShort(dst, src []byte) []byte {
+	const most = 32
+	if room := dst[len(dst):cap(dst)]; len(src) <= most && cap(src) >= most && len(room) >= most {
+		words := *(*[most]byte)(src[:most])
+		*(*[most]byte)(room) = words
+		return dst[:len(dst)+len(src)]
+	}
+	return append(dst, src...)
 }
 
 func commonPrefix(a, b []byte) (n int) {
@@ -105,7 +120,7 @@ func (c *blockCursor) forward() bool {
 		return false
 	}
 	shared, rest, value, start := c.lengths(c.at)
-	c.prefix, c.key, c.value, c.next = c.data[start-1], append(c.key[:shared], c.data[start:start+rest]...), nil, start+rest
+	c.prefix, c.key, c.value, c.next = c.data[start-1], appendShort(c.key[:shared], c.data[start:start+rest]), nil, start+rest
 	if value > 0 {
 		end := c.next + value - 1
 		c.value, c.next = c.data[c.next:end:end], end

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/internal/base/budget"
 )
 
 // meteredFS counts the bytes of all files.
@@ -217,4 +219,57 @@ func compact(t *testing.T, db *DB) {
 	t.Helper()
 	_, err := db.Compact(t.Context())
 	must(t, err)
+}
+
+func TestRowsAreRewrittenOnlyWhereThatGains(t *testing.T) {
+	const batches, rows, size = 400, 40, 500
+	for _, c := range []struct {
+		name string
+		key  func(batch, random int) int
+		// written bounds the bytes that are written for each that is put, and room those that are kept for each that is live.
+		written, room float64
+	}{
+		{"new keys", func(_, random int) int { return random }, 3.4, 1.1},
+		{"keys that rise", func(batch, random int) int { return batch<<16 + random%(1<<16) }, 2.1, 1.1},
+		{"keys that rise in each of four sections", func(batch, random int) int { return random%4<<24 + batch<<14 + random/4%(1<<14) }, 2.6, 1.1},
+		{"the same keys again and again", func(_, random int) int { return random % 2000 }, 4, 2.3},
+	} {
+		fs, random := &meteredFS{FS: vfs.NewMem()}, rand.New(rand.NewPCG(1, 2))
+		o := testOptions(t, fs)
+		o.TableBytes, o.SectionBytes = 256<<10, 1
+		db, live, room := mustOpen(t, o), map[int]bool{}, 0.0
+		for batch := range batches {
+			put(t, db, make([]byte, size), rows, func(int) int {
+				key := c.key(batch, int(random.Int32()))
+				live[key] = true
+				return key
+			})
+			for len(db.merges) > 0 {
+				db.stepInline()
+			}
+			must(t, db.Flush())
+			room = max(room, float64(db.current.size())/float64(len(live)*size))
+		}
+		all, err := readAll(db)
+		if written := float64(fs.written.Load()) / (batches * rows * size); written > c.written || room > c.room || len(all) != len(live) {
+			t.Errorf("%s: each row was written %.2f times, and took %.2f times its room; %d of %d are left", c.name, written, room, len(all), len(live))
+		}
+		must(t, err, db.Close())
+	}
+}
+
+func TestLargeMergeWaitsForItsTurnUnlessRunsPileUp(t *testing.T) {
+	var spare budget.Budget
+	db := &DB{current: new(version)}
+	db.SetBudget(&spare)
+	for _, c := range []struct {
+		size          int64
+		runs          int
+		inTurn, works bool
+	}{{largeMerge, 9, false, true}, {2 * largeMerge, 9, false, false}, {2 * largeMerge, 9, true, true}, {2 * largeMerge, manyRuns, false, true}} {
+		spare.Review(false, c.inTurn)
+		if db.current.runs = make([]*run, c.runs); (&merge{db: db, inputSize: c.size}).hasTurn() != c.works {
+			t.Errorf("%+v was misjudged", c)
+		}
+	}
 }

@@ -18,9 +18,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/budget"
 )
 
-// Options are those of a DB. All but TombstoneBytes and Inline must be set.
+// Options are those of a DB. All but TombstoneBytes, SectionBytes, Censuses, Counters and Inline must be set.
 type Options struct {
 	FS  vfs.FS
 	Dir string
@@ -33,8 +35,15 @@ type Options struct {
 	Prefix func(key []byte) int
 	// TombstoneBytes is the length of the values by which the caller records a deletion. It only schedules.
 	TombstoneBytes int
+	// SectionBytes is how many of a key's first bytes, at most 8, say to which section it belongs. A merge gives a large section tables of
+	// its own, which later merges need not rewrite once it is no longer written. It only schedules.
+	SectionBytes int
+	// Censuses, while it is true, has new files written with theirs. That needs format 12.
+	Censuses *atomic.Bool
 	// Report is told of corruption that anyone meets, and of each error in writing or merging.
 	Report func(error)
+	// Counters may outlast the DB.
+	Counters *Counters
 	// Inline has each Commit take one step of merging, and no goroutine any. That is slower, and for tests that must be replayed.
 	Inline bool
 }
@@ -48,8 +57,9 @@ type DB struct {
 	snapshots atomic.Int64
 	closing   chan struct{}
 	workers   sync.WaitGroup
-	// compacting counts the calls of Compact, which wait for all merges.
-	compacting atomic.Int32
+	// compacting counts the calls of Compact, which wait for all merges, and stepping the merges that wait for neither room nor their turn.
+	compacting, stepping atomic.Int32
+	budget               atomic.Pointer[budget.Budget]
 	// spareBatch has been committed, and lends its memory to the next.
 	spareBatch atomic.Pointer[Batch]
 
@@ -61,6 +71,8 @@ type DB struct {
 	merges  []*merge
 	// settledBatches counts those since the last that made much garbage, and sinceRange those since the last that deleted a range.
 	settledBatches, sinceRange int
+	// measuredAt is the least size since overwrites were last measured.
+	measuredAt int64
 	// fanOffset is added to fanIn for the next merge.
 	fanOffset int64
 
@@ -82,6 +94,7 @@ func Open(o Options) (*DB, error) {
 	if err != nil {
 		return nil, err
 	}
+	o.Counters = cmp.Or(o.Counters, new(Counters))
 	db := &DB{Options: o, files: newFiles(o.FS, o.Dir, o.CacheBytes, o.Report), lock: lock, closing: make(chan struct{})}
 	db.drawFan()
 	if err := db.recover(); err != nil {
@@ -120,6 +133,7 @@ func (db *DB) edit(change func([]*run) []*run, deleted []span) {
 	runs := change(slices.Clone(old.runs))
 	db.mu.Lock()
 	db.current = newVersion(slices.DeleteFunc(runs, func(r *run) bool { return len(r.slices) == 0 && !r.merging }))
+	db.Counters.Runs.Store(int64(len(db.current.runs)))
 	for _, m := range db.merges {
 		if len(deleted) > 0 {
 			m.deleted = append(m.deleted, deleted)

@@ -14,9 +14,7 @@ type Iterator struct {
 	narrow     bool
 	prefixHash uint64
 	reverse    bool
-	// deletions are shown only to a merge that leaves older runs.
-	deletions bool
-	err       error
+	err        error
 
 	runs    []*run
 	cursors []runCursor
@@ -196,7 +194,7 @@ func (it *Iterator) pass() {
 // settle passes deletions, and reports whether it stands at an entry.
 func (it *Iterator) settle() bool {
 	for it.err == nil && len(it.order) > 0 {
-		if it.order[0].rows.value != nil || it.deletions {
+		if it.order[0].rows.value != nil {
 			return true
 		}
 		it.skipped++

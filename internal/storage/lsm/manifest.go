@@ -165,11 +165,11 @@ func (db *DB) recover() error {
 	}
 	tables := map[uint64]*table{}
 	var runs []*run
-	for _, listed := range m.runs {
+	for i, listed := range m.runs {
 		var slices []slice
 		for _, s := range listed.slices {
 			if s.table = tables[s.number]; s.table == nil {
-				s.table = &table{files: db.files, number: s.number, size: s.tableSize, synced: true}
+				s.table = &table{files: db.files, number: s.number, size: s.tableSize, synced: true, mayHaveDeletions: i < len(m.runs)-1}
 			}
 			tables[s.number], slices = s.table, append(slices, s.slice)
 		}

@@ -17,8 +17,6 @@ const (
 	spareRoomPart = 8
 	// roomPause is how long a merge waits for room before it looks again.
 	roomPause = 250 * time.Millisecond
-	// A merge rests each time that it has worked for workSpell, so that commits do not go short of a processor.
-	workSpell = time.Millisecond
 )
 
 var (
@@ -43,6 +41,8 @@ type merge struct {
 	// consumed are tables that it has finished with, and which may still take room.
 	consumed []*table
 	rested   time.Time
+	// yields says that its turn has ended, and so must its table.
+	yields bool
 	// waited is how long it has waited for room.
 	waited time.Duration
 }
@@ -54,6 +54,7 @@ func (db *DB) beginMerge(first, end int) *merge {
 		r.merging, m.inputs, m.inputSize = true, append(m.inputs, r.standing), m.inputSize+r.size
 	}
 	m.writer.beforeWrite, m.writer.eager = m.beforeWrite, m.inputSize > db.TableBytes/2
+	m.writer.lasting = m.final || m.inputSize >= db.TableBytes/movedPart
 	db.merges = append(db.merges, m)
 	return m
 }
@@ -83,8 +84,11 @@ func (db *DB) Compact(ctx context.Context) (worked time.Duration, err error) {
 // complete takes all steps.
 func (m *merge) complete() (err error) {
 	for done := false; !done && err == nil; {
-		if err = m.awaitRoom(); err == nil {
-			done, err = m.step()
+		if err = m.awaitTurn(); err == nil {
+			err = m.awaitRoom()
+		}
+		if err == nil {
+			done, err = m.pacedStep()
 		}
 		if errors.Is(err, errNoRoom) {
 			err = m.pauseForRoom()
@@ -144,6 +148,7 @@ func (m *merge) step() (done bool, err error) {
 	for _, r := range inputs {
 		m.consume(r, span{nil, next})
 	}
+	m.consumed = slices.DeleteFunc(m.consumed, func(t *table) bool { return len(written) > 0 && t == written[0].table }) // It was moved.
 	return next == nil, nil
 }
 
@@ -156,26 +161,31 @@ func (m *merge) consume(r *run, done span) {
 	}
 }
 
-// write returns a table of the first entries in a span, if any are left, and the key that follows them, or nil.
+// write returns a table of the first entries in a span, if any are left, and the key that follows them, or nil. That is an input's own
+// table if it can be moved.
 func (m *merge) write(inputs []*run, within span) (written []slice, next []byte, err error) {
-	it, w := Iterator{bounds: within, deletions: !m.final}, m.writer
-	it.open(inputs, m.db.Prefix)
-	for i := range it.cursors {
-		it.cursors[i].sequential = true
+	m.rested, m.yields = time.Now(), false
+	t, w := m.db.newTournament(inputs, within), m.writer
+	more := t.settle(!m.final)
+	if more && m.canMove(t) {
+		s := t.winner.run.slices[t.winner.slice]
+		s.start = bytes.Clone(t.winner.rows.key) // The output may have keys from where the slice used to begin.
+		m.db.Counters.Moved.Add(uint64(s.size))
+		return []slice{s}, s.end, nil
 	}
-	m.rested = time.Now()
-	more := it.First()
-	for ; more && !w.full(); more = it.Next() {
-		w.add(&it.order[0].rows.entry)
+	for borders := m.newBorders(len(inputs)); more && !w.full() && !m.yields && !borders.endTable(t); more = t.settle(!m.final) {
+		w.add(&t.winner.rows.entry)
+		t.pass(w.rows.last)
 	}
 	if w.table == nil {
-		return nil, nil, it.err
+		return nil, nil, t.err
 	}
 	if more {
-		next = bytes.Clone(it.Key())
+		next = bytes.Clone(t.winner.rows.key)
 	}
-	w.err = errors.Join(w.err, it.err)
+	w.err = errors.Join(w.err, t.err)
 	s, err := w.finish()
+	m.db.Counters.Merged.Add(uint64(s.size))
 	return []slice{s}, next, err
 }
 
@@ -248,14 +258,7 @@ func (m *merge) beforeWrite(bytes int) error {
 	if lacks(last) && (lacks(last/freeingPart) || !m.frees()) {
 		return errNoRoom
 	}
-	worked := time.Since(m.rested)
-	if worked < workSpell || m.db.Inline {
-		return nil
-	}
-	factor := restFactor(len(m.db.Sizes()), m.inputSize > largeMerge && m.db.compacting.Load() == 0)
-	// A spell that took long has mostly waited, for the disk or for a processor.
-	err, m.rested = m.wait(time.Duration(factor)*min(worked, 4*workSpell)), time.Now()
-	return err
+	return m.rest()
 }
 
 // frees reports whether the inputs' files have much more than their rows. A merge's own steps leave up to a table's worth in each.

@@ -18,7 +18,7 @@ import (
 func testPrefix(key []byte) int { return min(len(key), 2) / 2 * 2 }
 
 func testOptions(t *testing.T, fs vfs.FS) Options {
-	return Options{FS: fs, Dir: "db", CacheBytes: 1 << 20, TableBytes: 1 << 20, Prefix: testPrefix, Report: func(err error) { t.Error(err) }, Inline: true}
+	return Options{FS: fs, Dir: "db", CacheBytes: 1 << 20, TableBytes: 1 << 20, SectionBytes: 1, Prefix: testPrefix, Report: func(err error) { t.Error(err) }, Inline: true}
 }
 
 func must(t *testing.T, errs ...error) {
@@ -227,5 +227,49 @@ func TestCrashAnywhereKeepsWholeBatchesAndAllThatWereFlushed(t *testing.T) {
 				t.Errorf("there were only %d crashes", crashes)
 			}
 		})
+	}
+}
+
+// Batches have stretches of keys that often lie apart, so that tables are moved, and sometimes meet or are deleted.
+func TestMovedTablesKeepTheirPlace(t *testing.T) {
+	for seed := range uint64(6) {
+		d, o := dice{Rand: rand.New(rand.NewPCG(seed, 3))}, testOptions(t, vfs.NewMem())
+		o.TableBytes = 4 * blockBytes
+		db, want := mustOpen(t, o), content{}
+		for step := 0; step < 150 && !t.Failed(); step++ {
+			b, first := db.NewBatch(), d.IntN(4)<<24+d.IntN(6000)
+			for n := first; n < first+d.IntN(2000); n++ {
+				if value := fmt.Sprintf("%100d", step); step%5 == 4 && n%2 == 0 {
+					b.Delete(numbered(n))
+					delete(want, string(numbered(n)))
+				} else {
+					b.Set(numbered(n), []byte(value))
+					want[string(numbered(n))] = value
+				}
+			}
+			if start, end := numbered(first-300), numbered(first+9); d.IntN(10) == 0 && first >= 300 {
+				b.DeleteRange(start, end)
+				maps.DeleteFunc(want, func(key, _ string) bool { return string(start) <= key && key < string(end) })
+			}
+			if must(t, b.Commit()); d.IntN(40) == 0 {
+				must(t, db.Flush(), db.Close())
+				db = mustOpen(t, o)
+			}
+			for range d.IntN(6) {
+				db.stepInline()
+			}
+			s := db.Snapshot()
+			for range 50 {
+				key := numbered(d.IntN(4)<<24 + d.IntN(6000))
+				if value, err := s.Get(key); err != nil || string(value) != want[string(key)] {
+					t.Errorf("seed %d, step %d: %x has %q (%v)", seed, step, key, value, err)
+				}
+			}
+			must(t, s.Close())
+		}
+		if all, err := readAll(db); !maps.Equal(all, want) {
+			t.Errorf("seed %d: %d rows are left, of %d (%v)", seed, len(all), len(want), err)
+		}
+		must(t, db.Close())
 	}
 }

@@ -10,30 +10,19 @@ const (
 	fanIn = 8
 	// maxMerges bounds those that run side by side. It allows one for each tier, since small ones must not wait for large ones that wait for room.
 	maxMerges = 8
-	// With more than manyRuns, merges no longer rest. With more than tooManyRuns, each Commit waits stallStep for each run over.
-	manyRuns, tooManyRuns = 48, 96
-	stallStep, maxStall   = 5 * time.Millisecond, time.Second
-	// A merge of more than largeMerge bytes takes a second of a processor.
-	largeMerge = 128 << 20
+	// With more than tooManyRuns, each Commit waits stallStep for each run over.
+	tooManyRuns         = 2 * manyRuns
+	stallStep, maxStall = 5 * time.Millisecond, time.Second
 	// maxHoles is how many deleted ranges a run may have for each table, before it is rewritten.
 	maxHoles = 1024
 )
 
-// restFactor returns how many times as long as it works a merge rests. A large one lasts for minutes, and those of several tiers
-// can run side by side. So each takes an eighth of a processor, for as long as reads can still screen all runs at once.
-func restFactor(runs int, leisurely bool) int {
-	switch {
-	case runs > manyRuns:
-		return 0
-	case runs > maxScreened || !leisurely:
-		return 2
-	}
-	return 7
-}
-
 // pick returns the runs from first to before end, which should be merged, or an empty stretch. It only schedules:
 // any neighbours may be merged at any time.
 func pick(runs []*run, garbagePart, fan int64) (first, end int) {
+	if len(runs) > maxScreened {
+		fan /= 2 // A read can ask only so many filters at once.
+	}
 	var newer, garbage int64
 	from := 0
 	for i, r := range runs {
@@ -43,7 +32,7 @@ func pick(runs []*run, garbagePart, fan int64) (first, end int) {
 		case r.merging:
 			from, newer, garbage = i+1, 0, 0
 			continue
-		case i > from && worthMerging(runs[i-1], r, newer, fan, i == len(runs)-1):
+		case i > from && worthMerging(runs[i-1], r, newer, fan):
 			first, end = from, i+1
 		case i == len(runs)-1 && garbage >= max((newer+r.size)/garbagePart, leastGarbage):
 			first, end = from, i+1
@@ -56,9 +45,9 @@ func pick(runs []*run, garbagePart, fan int64) (first, end int) {
 }
 
 // worthMerging reports whether r should be merged with the runs before it, which take newer bytes and end with above.
-func worthMerging(above, r *run, newer, fan int64, oldest bool) bool {
+func worthMerging(above, r *run, newer, fan int64) bool {
 	switch {
-	case oldest && newer >= r.size:
+	case r.overwritten && newer >= r.size:
 		return true // So rows that have been overwritten take about half of the room at most.
 	case newer >= (fan-1)*r.size:
 		return true
@@ -70,6 +59,7 @@ func worthMerging(above, r *run, newer, fan int64, oldest bool) bool {
 // afterCommit starts the merges that are due, and slows a writer that outruns them. It never stops one: a damaged DB may be
 // unable to merge, and must take writes until it has been replaced.
 func (db *DB) afterCommit(garbage int64, deletedRange bool) {
+	db.measureOverwrites()
 	db.mu.Lock()
 	if db.sinceRange++; deletedRange {
 		db.sinceRange = 0

@@ -33,6 +33,8 @@ type standing struct {
 	merging bool
 	// garbage is what its removals hide in older runs: see garbage.go. DB.mu guards it.
 	garbage int64
+	// overwritten, on the oldest run, says that newer entries hide about half of all: see overwritten.go. DB.mu guards it.
+	overwritten bool
 	// readCost is what reads have spent on it, in bytes that could have been merged instead.
 	readCost atomic.Int64
 }

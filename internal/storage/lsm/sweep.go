@@ -16,6 +16,11 @@ const (
 	quietBatches = 8
 )
 
+// isWasteful takes how many of the table's bytes are in slices.
+func (t *table) isWasteful(used int64) bool {
+	return t.size-used > min(t.size/2, max(t.size/wastedPart, leastWaste))
+}
+
 // firstWaste returns the span of the first neighbouring tables that should be swept. Its end is nil if there are none.
 func firstWaste(all []slice) (waste span) {
 	for len(all) > 0 {
@@ -23,7 +28,7 @@ func firstWaste(all []slice) (waste span) {
 		for ; n < len(all) && all[n].table == t; n++ {
 			used += all[n].size
 		}
-		switch wasteful := t.size-used > min(t.size/2, max(t.size/wastedPart, leastWaste)); {
+		switch wasteful := t.isWasteful(used); {
 		case wasteful && waste.end == nil:
 			waste = span{all[0].start, all[n-1].end}
 		case wasteful:

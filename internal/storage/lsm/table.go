@@ -17,7 +17,8 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// A table's file is groups, a summary that lists them, and the summary's size. A group is up to groupBlocks blocks of rows,
+// A table's file is groups, its censuses, a summary that lists the groups, and the summary's size.
+// A group is up to groupBlocks blocks of rows,
 // a filter of their keys and prefixes, and an index. The index is a block that has each block's last key and its place.
 // Each of these parts ends in a checksum.
 const (
@@ -59,6 +60,8 @@ type summary struct {
 	groups []group
 	// heads has the first bytes of each group's last key. Every read searches them for every run, so they lie close together.
 	heads []head
+	// censuses is what lies between the last group and the summary.
+	censuses place
 }
 
 // head is the first 16 bytes of a key, which decide most comparisons.
@@ -112,8 +115,11 @@ type table struct {
 	// refs counts the slices of runs that are in use. removed says that the last has gone, and the room is free.
 	refs    atomic.Int32
 	removed atomic.Bool
+	counts  counts
 	// synced belongs to Flush.
 	synced bool
+	// mayHaveDeletions keeps it from being moved to the oldest run, where those would only take room.
+	mayHaveDeletions bool
 
 	// mu is held for reading while content or file is in use.
 	mu sync.RWMutex
@@ -203,6 +209,7 @@ func (t *table) readSummary(size int64) (*summary, error) {
 	}
 	for i := range s.groups {
 		s.heads = append(s.heads, headOf(s.groups[i].last))
+		s.censuses = place{s.groups[i].index.end(), p.offset - s.groups[i].index.end()}
 	}
 	return s, err
 }
@@ -214,6 +221,9 @@ func (t *table) check() error {
 		return err
 	}
 	s, err := t.readSummary(int64(le.Uint32(buf)))
+	if err == nil && s.censuses.size > 0 {
+		_, err = t.read(s.censuses, &buf)
+	}
 	for i := 0; err == nil && i < len(s.groups); i++ {
 		var data []byte
 		if data, err = t.read(s.groups[i].index.place, &indexBuf); err != nil {

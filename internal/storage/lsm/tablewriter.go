@@ -26,16 +26,21 @@ type tableWriter struct {
 	beforeWrite func(bytes int) error
 	// eager has the disk begin at once. Else a sync would find gigabytes waiting, and the commit log behind them.
 	eager bool
+	// lasting says that its tables are of a run that is worth a census. To learn where a table's keys lie takes milliseconds, however few they are.
+	lasting bool
 	// err is the first error, after which all is ignored.
 	err error
 
 	// table is nil until it has an entry. Its size includes out, which has yet to go to the file.
 	table *table
 	first []byte
-	file  vfs.File
-	out   []byte
+	// counting says that it is to have censuses.
+	counting bool
+	file     vfs.File
+	out      []byte
 
 	groups      []group
+	censuses    censuses
 	rows, index blockWriter
 	// blocks and hashes are those of the open group.
 	blocks  int
@@ -44,7 +49,7 @@ type tableWriter struct {
 }
 
 func (db *DB) newTableWriter(category vfs.DiskWriteCategory) *tableWriter {
-	return &tableWriter{db: db, category: category, rows: blockWriter{restartEvery: 16}, index: blockWriter{restartEvery: 4}}
+	return &tableWriter{db: db, category: category, rows: blockWriter{restartEvery: 16, last: make([]byte, 0, keyRoom)}, index: blockWriter{restartEvery: 4}}
 }
 
 // full reports whether the table should be finished before the next entry.
@@ -57,6 +62,7 @@ func (w *tableWriter) add(e *entry) {
 	const overhead = 32
 	if w.table == nil {
 		w.table, w.first = &table{files: w.db.files, number: w.db.lastTable.Add(1)}, bytes.Clone(e.key)
+		w.counting = w.lasting && w.db.Censuses != nil && w.db.Censuses.Load()
 	} else if len(w.rows.data)+len(w.rows.restarts)+len(e.key)+len(e.value)+overhead > blockBytes {
 		// Invariant: a block that is larger than blockBytes has a single entry.
 		if w.endBlock(); w.blocks == groupBlocks {
@@ -68,7 +74,12 @@ func (w *tableWriter) add(e *entry) {
 		w.hashes = append(w.hashes, hashOf(e.key[:prefix]))
 	}
 	w.hashes = append(w.hashes, hashOf(e.key))
-	w.rows.add(e, common)
+	if w.counting {
+		w.censuses.add(e)
+	}
+	if w.rows.add(e, common); e.value == nil {
+		w.table.mayHaveDeletions = true
+	}
 }
 
 func (w *tableWriter) endBlock() {
@@ -113,6 +124,9 @@ func (w *tableWriter) write() {
 func (w *tableWriter) finish() (slice, error) {
 	w.endBlock()
 	w.endGroup()
+	if w.counting {
+		w.put(w.censuses.finish())
+	}
 	t, p := w.table, w.put(wire.Append(nil, &summary{groups: w.groups}))
 	w.out, t.size = le.AppendUint32(w.out, uint32(p.size)), t.size+footerSize
 	if w.file == nil {

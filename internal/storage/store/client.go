@@ -18,9 +18,9 @@ const (
 	maxLag = time.Second
 	// replyTimeout, plus two round trips, is when a request to a live store is taken for lost. It is
 	// long, since asking again makes an overload worse. A store that falls quiet is left sooner.
-	replyTimeout = 1500 * time.Millisecond
-	reviewEvery  = 50 * time.Millisecond
-	maxBatch     = 512
+	replyTimeout       = 1500 * time.Millisecond
+	reviewEvery        = 50 * time.Millisecond
+	maxBatch, maxSpare = 512, 8
 	// LeastRate, in bytes a second, is how fast rows must arrive for the wait to count as progress.
 	LeastRate = 128 << 10
 )
@@ -40,6 +40,7 @@ type Read struct {
 	// Rows name the keys, and get their versions and values.
 	Rows []recent.Row
 	Scan *Scan
+	Form Form
 	// Filter lets a store leave out of its page the rows that do not match, if the scan is long or the store is at another
 	// site. Pages cross between sites no faster than copies do, so a table's worth of them would take seconds.
 	Filter []byte
@@ -104,7 +105,9 @@ type Client struct {
 	filling, sent []*request
 	// stalled pieces have no store to go to at the moment.
 	stalled []piece
-	review  actor.Every
+	// spare has memory for the pieces of later batches.
+	spare  [][]piece
+	review actor.Every
 	prober
 }
 
@@ -120,9 +123,7 @@ func (c *Client) Start(r *Read) {
 	switch {
 	case r.Scan == nil:
 		r.pending += len(r.Rows)
-		for i := range r.Rows {
-			c.routeKey(view, piece{read: r, row: i})
-		}
+		c.routeKeys(view, r)
 	case r.Parts != nil:
 		r.pending += len(r.Parts)
 		for _, part := range r.Parts {
@@ -167,6 +168,32 @@ func (c *Client) route(view *cluster.View, p piece) {
 	}
 }
 
+// routeKeys chooses a store once for all the buckets that lie alike.
+func (c *Client) routeKeys(view *cluster.View, r *Read) {
+	type route struct {
+		buckets keys.Set
+		to      cluster.NodeID
+	}
+	const fewKeys, maxRoutes = 4, 16
+	routes := make([]route, 0, maxRoutes)
+	for i := range r.Rows {
+		p, bucket, known := piece{read: r, row: i}, r.Rows[i].Key.Bucket(), 0
+		for known < len(routes) && !routes[known].buckets.Has(bucket) {
+			known++
+		}
+		if known == len(routes) && known < maxRoutes && len(r.Rows) > fewKeys {
+			if to := c.holderFor(view, bucket, &p); to != nil {
+				routes = append(routes, route{alike(view, bucket, to.Site), to.Node})
+			}
+		}
+		if known < len(routes) {
+			c.join(routes[known].to, p)
+		} else {
+			c.routeKey(view, p)
+		}
+	}
+}
+
 func (c *Client) routeKey(view *cluster.View, p piece) {
 	peer := c.holderFor(view, p.read.Rows[p.row].Key.Bucket(), &p)
 	if peer == nil {
@@ -184,7 +211,18 @@ func (c *Client) join(node cluster.NodeID, p piece) {
 			return
 		}
 	}
-	c.filling = append(c.filling, &request{to: node, pieces: append(make([]piece, 0, 8), p)})
+	var pieces []piece
+	if last := len(c.spare) - 1; last >= 0 {
+		pieces, c.spare = c.spare[last], c.spare[:last]
+	}
+	c.filling = append(c.filling, &request{to: node, pieces: append(pieces, p)})
+}
+
+// keepSpare takes the pieces of a batch that has been answered.
+func (c *Client) keepSpare(pieces []piece) {
+	if clear(pieces); len(c.spare) < maxSpare {
+		c.spare = append(c.spare, pieces[:0])
+	}
 }
 
 func (p *piece) goesWith(other *piece) bool { return p.read == other.read || !p.apart && !other.apart }
@@ -212,11 +250,11 @@ func (c *Client) routeScan(view *cluster.View, p piece) {
 			continue
 		}
 		near := view.Peer(node).Site == view.Self().Site
-		if near && p.read.Scan.short() && !p.apart && p.read.Program == nil {
+		if near && p.read.Scan.short() && !p.apart && p.read.Program == nil && p.read.Form == Rows {
 			c.join(node, p)
 			continue
 		}
-		m := &scanRequest{id: c.track(&request{to: node, pieces: []piece{p}}), reply: c.part, at: p.read.At, scan: *p.read.Scan}
+		m := &scanRequest{id: c.track(&request{to: node, pieces: []piece{p}}), reply: c.part, at: p.read.At, scan: *p.read.Scan, form: p.read.Form}
 		m.scan.Buckets, m.program, m.from = p.buckets, p.read.Program, p.from
 		if !near || m.scan.Long() {
 			m.filter = p.read.Filter
@@ -298,7 +336,7 @@ func (p *piece) asGet() get {
 	return get{scan: new(*p.read.Scan), at: p.read.At}
 }
 
-func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
+func (c *Client) takeResult(p *piece, from cluster.NodeID, result *result) {
 	if p.read.Scan != nil && result.refusal == Answered && result.page == nil {
 		result.refusal = NotHere // The reply is malformed, and another store may do better.
 	}
@@ -316,9 +354,9 @@ func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
 			read.Err = ErrTooMuch
 		}
 		p.apart = true
-		c.route(c.board.View.Load(), p)
+		c.route(c.board.View.Load(), *p)
 	default:
-		c.retry(p, from, result.refusal)
+		c.retry(*p, from, result.refusal)
 	}
 }
 
@@ -329,9 +367,11 @@ func (c *Client) Handle(from cluster.Process, message any) bool {
 		if c.takeProbe(from.Node, m, c.env.Now()) {
 			break
 		}
-		r := c.take(m.id, len(m.results))
-		for i := 0; r != nil && i < len(r.pieces); i++ {
-			c.takeResult(r.pieces[i], r.to, m.results[r.pieces[i].place])
+		if r := c.take(m.id, len(m.results)); r != nil {
+			for i := range r.pieces {
+				c.takeResult(&r.pieces[i], r.to, &m.results[r.pieces[i].place])
+			}
+			c.keepSpare(r.pieces)
 		}
 	case *scanReply:
 		if r := c.take(m.id, 1); r != nil && m.refusal != Answered {
@@ -377,7 +417,8 @@ func (c *Client) Flush(now time.Duration) time.Duration {
 	}
 	for _, batch := range c.filling {
 		m := &getRequest{id: c.track(batch), reply: c.part, gets: make([]get, len(batch.pieces))}
-		for i, p := range batch.pieces {
+		for i := range batch.pieces {
+			p := &batch.pieces[i]
 			m.gets[i], m.at = p.asGet(), max(m.at, p.read.At)
 			if batch.to == c.board.Self.Node {
 				m.gets[i].key = slices.Clone(m.gets[i].key) // It is not encoded, and may outlive the Read.

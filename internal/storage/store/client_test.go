@@ -44,7 +44,7 @@ func TestBorrowedPageHasOnlyTheRowsThatMatch(t *testing.T) {
 		read := &Read{At: at, Deadline: r.env.Time + time.Minute, Scan: scan, Filter: []byte{7}, Done: func() {}}
 		client.Start(read)
 		var request scanRequest
-		if err := wire.Decode(wire.Append(nil, r.env.Take()[0].(*scanRequest)), &request); err != nil {
+		if err := wire.Format12.Decode(wire.Format12.Append(nil, r.env.Take()[0].(*scanRequest)), &request); err != nil {
 			t.Fatal(err)
 		}
 		server.Handle(self, &request)

@@ -74,7 +74,7 @@ func (c *Copier) Flush() time.Duration {
 		return copyPace
 	}
 	now := c.env.Now()
-	if !c.budget.allows(c.board.View.Load(), now) {
+	if !c.budget.allows(&c.board.Budget, now) {
 		return c.budget.paidAt - now
 	}
 	for _, b := range c.active {
@@ -188,7 +188,7 @@ func (c *Copier) Handle(message any) bool {
 		return true
 	}
 	b.request.id, b.received = 0, b.received+size
-	c.budget.charge(size, now)
+	c.budget.charge(size, now-b.asked, now)
 	c.budget.noteAnswer(b.request.size, b.received, now-b.asked)
 	if m.at < horizon(c.store.Frontier()) {
 		// One of its rows may have been deleted since, and the tombstone that would outdo it is gone.

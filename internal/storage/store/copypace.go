@@ -1,19 +1,12 @@
 package store
 
 import (
-	"slices"
 	"time"
 
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/budget"
 )
 
 const (
-	// PaceEvery is how often a node judges whether its frontier is late, and a Throttle changes its share.
-	PaceEvery = 250 * time.Millisecond
-	// A Throttle's share grows by shareStep. It never falls below leastShare, since a repair must end on a busy cluster too.
-	leastShare, shareStep = 1.0 / 8, 1.0 / 16
-
 	// maxCopyRate is in bytes a second, for all of a node's copies.
 	maxCopyRate = 64 << 20
 	// An idle core is woken seldom, and may make up for copyCredit of that.
@@ -29,32 +22,8 @@ const (
 	slowChunk = 500 * time.Millisecond
 )
 
-// Throttle says how much of its highest speed a copy or a replay may take. That share rises while the frontiers of the
-// site's nodes are on time, and halves when one is not. The zero value is at the least share.
-type Throttle struct {
-	share  float64
-	change actor.Every
-}
-
-// Share returns the present share, which is 1 at most.
-func (t *Throttle) Share(view *cluster.View, now time.Duration) float64 {
-	if t.change.Due(now, PaceEvery) {
-		late := func(p cluster.Peer) bool {
-			return p.Alive && p.Site == view.Self().Site && p.Status.Ready && p.Status.Store.Late
-		}
-		if slices.ContainsFunc(view.Peers, late) {
-			t.share /= 2
-		} else {
-			t.share += shareStep
-		}
-	}
-	t.share = min(max(t.share, leastShare), 1)
-	return t.share
-}
-
 // copyBudget is the bytes that all of a node's copies share.
 type copyBudget struct {
-	throttle Throttle
 	// rate is in bytes a second. The chunks that have arrived are paid for at paidAt.
 	rate   float64
 	paidAt time.Duration
@@ -63,13 +32,15 @@ type copyBudget struct {
 }
 
 // allows reports whether more chunks may be asked for.
-func (b *copyBudget) allows(view *cluster.View, now time.Duration) bool {
-	b.rate = maxCopyRate * b.throttle.Share(view, now)
+func (b *copyBudget) allows(spare *budget.Budget, now time.Duration) bool {
+	b.rate = maxCopyRate * spare.Share(budget.Copies)
 	return now >= b.paidAt
 }
 
-func (b *copyBudget) charge(bytes int, now time.Duration) {
-	b.paidAt = max(b.paidAt, now-copyCredit) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
+// charge takes a chunk that has come. The time that it was on its way pays for it too, or a far store would never reach the rate.
+func (b *copyBudget) charge(bytes int, took, now time.Duration) {
+	credit := min(max(took, copyCredit), slowChunk)
+	b.paidAt = max(b.paidAt, now-credit) + time.Duration(float64(bytes)/b.rate*float64(time.Second))
 }
 
 // inFlight returns how many bytes must be on their way at a time, to reach the rate from a store so far away.

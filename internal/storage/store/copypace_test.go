@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/budget"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
@@ -32,10 +33,12 @@ func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
 		board := cluster.NewBoard(peers[0].Process, nil)
 		board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: peers})
 		copier, value := NewCopier(r.env, board, r.Store), make([]byte, maxInFlight)
-		arrivals := map[*copyRequest]time.Duration{}
+		arrivals, late := map[*copyRequest]time.Duration{}, false
 		megabytesIn := func(length time.Duration) (bytes int) {
 			for end := r.env.Time + length; r.env.Time < end; r.env.Time += time.Millisecond {
-				copier.Flush()
+				if copier.Flush(); r.env.Time%budget.ReviewEvery < time.Millisecond {
+					board.Budget.Review(late, true)
+				}
 				for _, m := range r.env.Take() {
 					request := m.(*copyRequest)
 					arrivals[request] = r.env.Time + c.rtt + time.Duration(request.size)*5
@@ -60,9 +63,9 @@ func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
 			}
 		}
 		expect("on time", 4*time.Second, c.least, 76)
-		peers[1].Status.Store.Late = true
+		late = true
 		expect("late", time.Second, 7, 10)
-		peers[1].Status.Store.Late = false
+		late = false
 		expect("on time again", 4*time.Second, c.least, 76)
 	}
 }

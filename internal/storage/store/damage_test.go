@@ -214,7 +214,7 @@ func TestDamageThatOnlyACompactionMeets(t *testing.T) {
 		if round < 20 {
 			batch := engine.NewBatch()
 			batch.Set(checkpointKey, r.written.encode())
-			batch.Set(partitionKey(0, testTable+1, fmt.Append(nil, round)), make([]byte, 10_000)) // Old rows are merged once as many are new.
+			batch.Set(partitionKey(0, testTable+1, fmt.Append(nil, round)), make([]byte, 100_000)) // Old rows are merged once seven times as many are new.
 			if err := errors.Join(batch.Commit(), engine.Flush()); err != nil {
 				t.Fatal(err)
 			}

@@ -14,8 +14,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/base/budget"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/lsm"
 	"tidewater/internal/storage/oldstore"
 )
@@ -40,8 +42,12 @@ type diskEngine struct {
 	dir        string
 	cacheBytes int64
 	logger     *slog.Logger
+	budget     *budget.Budget
 	// damage and failedWrite are the first of each.
 	damage, failedWrite atomic.Pointer[error]
+	// censuses is shared with the replacement.
+	censuses *atomic.Bool
+	counters lsm.Counters
 	// replacement is nil unless one has been begun.
 	replacement *diskEngine
 
@@ -57,7 +63,7 @@ func OpenEngine(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger) (E
 	if err := installReplacement(fs, dir); err != nil {
 		return nil, fmt.Errorf("%w: %w", errWriteFailed, err)
 	}
-	e := &diskEngine{fs: fs, dir: dir, cacheBytes: cmp.Or(cacheBytes, cacheFor(governor.MachineMemory())), logger: logger}
+	e := &diskEngine{fs: fs, dir: dir, cacheBytes: cmp.Or(cacheBytes, cacheFor(governor.MachineMemory())), logger: logger, censuses: new(atomic.Bool)}
 	switch err := e.open(); {
 	case err == nil:
 		return e, nil
@@ -81,7 +87,8 @@ func cacheFor(memory int64) int64 {
 
 func (e *diskEngine) open() error {
 	db, err := lsm.Open(lsm.Options{
-		FS: watchingFS{e.fs, &e.failedWrite}, Dir: e.dir, TableBytes: tableSize(e.fs, e.dir), Prefix: PrefixOf, TombstoneBytes: headerLen, Report: e.report,
+		FS: watchingFS{e.fs, &e.failedWrite}, Dir: e.dir, TableBytes: tableSize(e.fs, e.dir), Prefix: PrefixOf, TombstoneBytes: headerLen,
+		SectionBytes: keys.HeaderLen, Censuses: e.censuses, Counters: &e.counters, Report: e.report,
 		// The cache is on the heap, where the collector lets as much garbage gather again.
 		CacheBytes: min(e.cacheBytes/2, debug.SetMemoryLimit(-1)/4),
 	})
@@ -94,6 +101,7 @@ func (e *diskEngine) open() error {
 	if err := db.Loss(); err != nil {
 		e.report(err)
 	}
+	db.SetBudget(e.budget)
 	ctx, cancel := context.WithCancel(context.Background())
 	e.db, e.endChores = db, cancel
 	e.chores.Go(func() { e.reclaimer.run(ctx, db) })
@@ -165,7 +173,17 @@ func (e *diskEngine) blame(err error) error {
 	return err
 }
 
+// CountersOf returns those of an Engine that OpenEngine has made.
+func CountersOf(e Engine) *lsm.Counters { return &e.(*diskEngine).counters }
+
+func (e *diskEngine) SetBudget(b *budget.Budget) {
+	e.budget = b
+	e.db.SetBudget(b)
+}
+
 func (e *diskEngine) SetShortOfRoom(short bool) { e.reclaimer.short.Store(short) }
+
+func (e *diskEngine) SetFormat(f wire.Format) { e.censuses.Store(f >= wire.Format12) }
 
 func (e *diskEngine) Reclaiming() bool   { return e.reclaimer.working.Load() }
 func (e *diskEngine) NewBatch() Batch    { return &diskBatch{Batch: e.db.NewBatch(), engine: e} }
@@ -174,7 +192,7 @@ func (e *diskEngine) Flush() error       { return e.blame(e.db.Flush()) }
 
 func (e *diskEngine) BeginReplacement() (Engine, error) {
 	const cacheBytes = 1 << 20 // Only the copy reads it.
-	next := &diskEngine{fs: e.fs, dir: e.dir + unfinishedSuffix, cacheBytes: cacheBytes, logger: e.logger}
+	next := &diskEngine{fs: e.fs, dir: e.dir + unfinishedSuffix, cacheBytes: cacheBytes, logger: e.logger, budget: e.budget, censuses: e.censuses}
 	if err := next.open(); err != nil {
 		return nil, fmt.Errorf("beginning the replacement of a damaged store: %w", err)
 	}

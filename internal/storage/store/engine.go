@@ -5,6 +5,11 @@ import (
 	"os"
 	"slices"
 	"syscall"
+
+	"tidewater/internal/base/budget"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/outline"
+	"tidewater/internal/base/wire"
 )
 
 // Engine is an ordered map on disk. A crash loses some of the newest batches, each as a whole, but
@@ -13,8 +18,12 @@ type Engine interface {
 	NewBatch() Batch
 	Snapshot() Snapshot
 	Flush() error
+	// SetBudget gives it that of its own background work. It comes before any other call.
+	SetBudget(*budget.Budget)
 	// SetShortOfRoom says whether the room of deleted and overwritten rows is wanted back at once.
 	SetShortOfRoom(bool)
+	// SetFormat tells it the cluster's, which new files may have.
+	SetFormat(wire.Format)
 	// Reclaiming reports whether it is getting such room back, which every older Snapshot holds up. That outlasts the shortage.
 	Reclaiming() bool
 	// Damage returns the first damage that it has met, also in work of its own, or nil. It is
@@ -41,6 +50,8 @@ type Snapshot interface {
 	// Get returns a copy of the value, or nil.
 	Get(key []byte) ([]byte, error)
 	Iterate(start, end []byte) (Iterator, error)
+	// Census covers all of a table's keys. It reports false if it would have to read more than so many rows, and a later call goes on.
+	Census(table keys.Table, rows int) (_ outline.Census, whole bool, _ error)
 	Close() error
 }
 

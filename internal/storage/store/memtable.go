@@ -17,11 +17,12 @@ import (
 // memtable is a layer's writes. There is no index to keep up, since most writes are never read from here.
 // Any number of goroutines may read it while none adds.
 //
-// A feed has a write or two for each of some hundred partitions, which have left the processor's cache since the last. So writes
+// A feed has a write or two for each of some hundred partitions, which have left the processor's cache since the last. So the writes' marks
 // first gather in their order of arrival, and go to their partitions when there are many, or when somebody reads.
 type memtable struct {
-	// arrivals are the records that are in no partition yet, and unsettled says that there are any. Readers hold settling to move them.
-	arrivals  []byte
+	records records
+	// arrivals are the marks that are in no partition yet, and unsettled says that there are any. Readers hold settling to move them.
+	arrivals  []arrival
 	unsettled atomic.Bool
 	settling  sync.Mutex
 
@@ -33,10 +34,18 @@ type memtable struct {
 	size   int
 }
 
+type arrival struct {
+	mark
+	table  keys.Table
+	bucket keys.Bucket
+}
+
 const (
 	shortcutTables = 8
-	// maxArrivals bounds what a read may have to wait for, to about half a millisecond.
-	maxArrivals = 1 << 20
+	// maxArrivals bounds what a read may have to wait for, to about a quarter of a millisecond.
+	maxArrivals = 16 << 10
+	// latest asks for the record that lies so many ahead.
+	recordsAhead = 8
 )
 
 func newMemtable() *memtable { return &memtable{partitions: map[recent.Partition]*partition{}} }
@@ -60,12 +69,14 @@ func (m *memtable) Size() int { return m.size }
 
 // add copies in a version of a key, which is not older than any other.
 func (m *memtable) add(key keys.Key, version clock.Timestamp, value []byte) {
-	before := len(m.arrivals)
-	if before == 0 {
+	if len(m.arrivals) == 0 {
 		m.unsettled.Store(true)
 	}
-	m.arrivals = appendRecord(m.arrivals, key, version, value)
-	if m.size += len(m.arrivals) - before + markSize; len(m.arrivals) > maxArrivals {
+	at := m.records.add(key, version, value)
+	mark := markOf(m.records.from(at)[recordHeader+keys.HeaderLen:][:markBytes], len(key)-keys.HeaderLen)
+	mark.at = at
+	m.arrivals, m.size = append(m.arrivals, arrival{mark, key.Table(), key.Bucket()}), m.size+recordHeader+len(key)+len(value)+markSize
+	if len(m.arrivals) == maxArrivals {
 		m.settle()
 	}
 }
@@ -77,24 +88,21 @@ func (m *memtable) settle() {
 	}
 	m.settling.Lock()
 	defer m.settling.Unlock()
-	for rest := m.arrivals; len(rest) > 0; {
-		record, key := firstRecord(rest)
-		m.partitionFor(key).add(record, key)
-		rest = rest[len(record):]
+	for i := range m.arrivals {
+		a := &m.arrivals[i]
+		p := m.partitionFor(a.bucket, a.table)
+		p.marks = append(p.marks, a.mark)
 	}
-	if m.arrivals = m.arrivals[:0]; cap(m.arrivals) > 2*maxArrivals {
-		m.arrivals = nil
-	}
+	m.arrivals = m.arrivals[:0]
 	m.unsettled.Store(false)
 }
 
-func (m *memtable) partitionFor(key keys.Key) *partition {
-	table := key.Table()
-	id := recent.PartitionOf(key.Bucket(), table)
-	shortcut := &m.shortcuts[(int(table)+5*table.Place())%shortcutTables*keys.Buckets+int(key.Bucket())]
+func (m *memtable) partitionFor(bucket keys.Bucket, table keys.Table) *partition {
+	id := recent.PartitionOf(bucket, table)
+	shortcut := &m.shortcuts[(int(table)+5*table.Place())%shortcutTables*keys.Buckets+int(bucket)]
 	if *shortcut == nil || (*shortcut).id != id {
 		if *shortcut = m.partitions[id]; *shortcut == nil {
-			*shortcut = newPartition(id, m.before[id])
+			*shortcut = newPartition(id, &m.records, m.before[id])
 			m.partitions[id] = *shortcut
 		}
 	}
@@ -131,13 +139,21 @@ func (m *memtable) latest() iter.Seq[recent.Row] {
 		m.settle()
 		bucketFirst := func(p *partition) uint64 { return bits.RotateLeft64(uint64(p.id), -8) }
 		var scratch []mark
+		var newest []recordPlace
 		for _, p := range slices.SortedFunc(maps.Values(m.partitions), func(a, b *partition) int { return cmp.Compare(bucketFirst(a), bucketFirst(b)) }) {
 			p.mu.Lock()
-			p.warm()
-			scratch = p.sortTail(scratch)
+			scratch, newest = p.sortTail(scratch), newest[:0]
 			p.mu.Unlock()
 			for i, mark := range p.marks {
-				if (i+1 == len(p.marks) || p.compare(mark, p.marks[i+1]) != 0) && !yield(p.row(mark)) {
+				if i+1 == len(p.marks) || mark.high != p.marks[i+1].high || p.compare(mark, p.marks[i+1]) != 0 {
+					newest = append(newest, mark.at)
+				}
+			}
+			for i := -recordsAhead; i < len(newest); i++ {
+				if i+recordsAhead < len(newest) {
+					m.records.prefetch(newest[i+recordsAhead])
+				}
+				if i >= 0 && !yield(m.records.from(newest[i]).row()) {
 					return
 				}
 			}

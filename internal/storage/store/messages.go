@@ -65,6 +65,7 @@ type scanRequest struct {
 	// program, if not nil, asks for a summary of the Part that has the scan's buckets, and from.
 	program []byte
 	from    keys.Key
+	form    Form
 }
 
 type scanReply struct {
@@ -161,6 +162,10 @@ func (m *scanRequest) Fields(c *wire.Codec) {
 	wire.Bytes(c, &m.filter)
 	wire.Bytes(c, &m.program)
 	wire.Bytes(c, &m.from)
+	if c.Since(wire.Format12) {
+		wire.Int(c, &m.form)
+		c.Require(m.form < forms)
+	}
 }
 
 func (m *scanReply) Fields(c *wire.Codec) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -12,13 +13,10 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
-	"tidewater/internal/base/wire"
 )
 
 const (
-	// A record is its version, its key's length, its value's length plus 1 or else 0, the key and the value.
-	recordHeader = 16
-	markSize     = 16
+	markBytes, markSize = 12, 16
 	// Sorting a mark into place costs about as much as looking at sortCost of them.
 	sortCost = 8
 	// Fewer than leastRadix marks are sorted by comparing them.
@@ -26,12 +24,10 @@ const (
 	radixBits  = 9
 )
 
-var le = binary.LittleEndian
-
-// partition is a memtable's writes to one table in one bucket. They lie together, so that sorting them stays within the processor's cache.
+// partition is a memtable's writes to one table in one bucket. Their marks lie together, so that sorting them stays within the processor's cache.
 type partition struct {
 	id      recent.Partition
-	records []byte
+	records *records
 	// marks has one for each record. Those before sorted are in the order of their keys and then their versions,
 	// and the tail is in the order of arrival.
 	marks []mark
@@ -39,30 +35,32 @@ type partition struct {
 	// mu is for readers, since one of them sorts the tail once they have spent as much on looking through it.
 	mu             sync.Mutex
 	sorted, looked int
-	// warmed keeps the compiler from dropping warm's reads.
-	warmed byte
 }
 
-// mark is the first 12 bytes of a key's columns, which decide most comparisons, and the offset of its record.
+// mark is the first markBytes-1 bytes of a key's columns and then their length, up to markBytes, and the place of its record. That decides
+// most comparisons, also of a hot row's versions with each other.
 type mark struct {
-	high    uint64
-	low, at uint32
+	high uint64
+	low  uint32
+	at   recordPlace
 }
 
-func markOf(columns []byte) mark {
-	if len(columns) >= 12 {
-		return mark{high: binary.BigEndian.Uint64(columns), low: binary.BigEndian.Uint32(columns[8:])}
+// markOf takes the bytes from a key's columns on, of which there must be markBytes.
+func markOf(from []byte, columns int) mark {
+	return mark{
+		high: binary.BigEndian.Uint64(from) &^ (math.MaxUint64 >> uint(8*columns)),
+		low:  binary.BigEndian.Uint32(from[8:])&^(math.MaxUint32>>uint(8*min(max(columns-8, 0), 3))) | uint32(min(columns, markBytes)),
 	}
-	var m mark
-	for i, b := range columns {
-		if i < 8 {
-			m.high |= uint64(b) << (56 - 8*i)
-		} else {
-			m.low |= uint32(b) << (88 - 8*i)
-		}
-	}
-	return m
 }
+
+// markFor is markOf for columns that nothing follows.
+func markFor(columns []byte) mark {
+	var padded [markBytes]byte
+	return markOf(padded[:], copy(padded[:], columns))
+}
+
+// isWhole reports whether the mark has all of its key.
+func (m mark) isWhole() bool { return byte(m.low) < markBytes }
 
 // compare returns the order of two marks' keys, or 0 if they do not show it.
 func (m mark) compare(other mark) int {
@@ -72,58 +70,20 @@ func (m mark) compare(other mark) int {
 	return cmp.Compare(m.low, other.low)
 }
 
-func newPartition(id recent.Partition, like *partition) *partition {
-	p := &partition{id: id}
+func newPartition(id recent.Partition, records *records, like *partition) *partition {
+	p := &partition{id: id, records: records}
 	if like != nil {
-		p.records, p.marks = make([]byte, 0, len(like.records)*5/4), make([]mark, 0, len(like.marks)*5/4)
+		p.marks = make([]mark, 0, len(like.marks)*5/4)
 	}
 	return p
 }
 
-func appendRecord(records []byte, key keys.Key, version clock.Timestamp, value []byte) []byte {
-	lengths := uint64(len(key))
-	if value != nil {
-		lengths |= uint64(len(value)+1) << 32
-	}
-	return append(append(le.AppendUint64(le.AppendUint64(records, uint64(version)), lengths), key...), value...)
-}
-
-// firstRecord returns the first of some records, and its key.
-func firstRecord(records []byte) (record []byte, key keys.Key) {
-	keyEnd, valueLength := recordHeader+le.Uint32(records[8:]), max(le.Uint32(records[12:]), 1)-1
-	return records[:keyEnd+valueLength], records[recordHeader:keyEnd]
-}
-
-func (p *partition) add(record []byte, key keys.Key) {
-	if cap(p.records)-len(p.records) < len(record) {
-		p.records = wire.Grow(p.records, len(record)+min(len(p.records), max(layerBytes, len(p.records)/4)))
-	}
-	m := markOf(key.Columns())
-	m.at = uint32(len(p.records))
-	p.marks, p.records = append(p.marks, m), append(p.records, record...)
-}
-
-func (p *partition) version(m mark) clock.Timestamp {
-	return clock.Timestamp(le.Uint64(p.records[m.at:]))
-}
-
-func (p *partition) columns(m mark) []byte {
-	record := p.records[m.at:]
-	return record[recordHeader+keys.HeaderLen : recordHeader+le.Uint32(record[8:])]
-}
-
-func (p *partition) row(m mark) recent.Row {
-	record := p.records[m.at:]
-	end := recordHeader + le.Uint32(record[8:])
-	row := recent.Row{Key: record[recordHeader:end:end], Version: p.version(m)}
-	if n := le.Uint32(record[12:]); n > 0 {
-		row.Value = record[end : end+n-1 : end+n-1]
-	}
-	return row
-}
+func (p *partition) version(m mark) clock.Timestamp { return p.records.from(m.at).version() }
+func (p *partition) columns(m mark) []byte          { return p.records.from(m.at).key().Columns() }
+func (p *partition) row(m mark) recent.Row          { return p.records.from(m.at).row() }
 
 func (p *partition) compare(a, b mark) int {
-	if order := a.compare(b); order != 0 {
+	if order := a.compare(b); order != 0 || a.isWhole() {
 		return order
 	}
 	return bytes.Compare(p.columns(a), p.columns(b))
@@ -131,7 +91,7 @@ func (p *partition) compare(a, b mark) int {
 
 // compareTo compares a record's key with some columns, whose mark is wanted.
 func (p *partition) compareTo(m, wanted mark, columns []byte) int {
-	if order := m.compare(wanted); order != 0 {
+	if order := m.compare(wanted); order != 0 || m.isWhole() {
 		return order
 	}
 	return bytes.Compare(p.columns(m), columns)
@@ -148,7 +108,7 @@ func (p *partition) split() (sorted, tail []mark) {
 
 func (p *partition) get(key keys.Key, upTo clock.Timestamp) (recent.Row, bool) {
 	columns := key.Columns()
-	wanted := markOf(columns)
+	wanted := markFor(columns)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sorted, tail := p.split()
@@ -168,7 +128,7 @@ func (p *partition) get(key keys.Key, upTo clock.Timestamp) (recent.Row, bool) {
 }
 
 func (p *partition) appendSpan(rows []recent.Row, span keys.Span, upTo clock.Timestamp) []recent.Row {
-	start, end := markOf(span.Start), markOf(span.End)
+	start, end := markFor(span.Start), markFor(span.End)
 	if len(span.End) == 0 {
 		end.high = ^uint64(0)
 	}
@@ -191,23 +151,16 @@ func (p *partition) appendSpan(rows []recent.Row, span keys.Span, upTo clock.Tim
 	return rows
 }
 
-// warm reads the records in the order in which they lie, which the processor can foresee. In key order each would be a cache miss.
-func (p *partition) warm() {
-	const line = 64
-	var sum byte
-	for at := 0; at < len(p.records); at += line {
-		sum += p.records[at]
-	}
-	p.warmed = sum
-}
-
 // sortTail makes all marks sorted. It returns scratch, which it may have enlarged.
 func (p *partition) sortTail(scratch []mark) []mark {
 	tail := p.marks[p.sorted:]
 	scratch = slices.Grow(scratch[:0], len(tail))[:len(tail)]
 	p.sort(tail, scratch)
-	copy(scratch, tail)
-	for end, left := p.sorted, len(tail); left > 0; left-- {
+	left := 0
+	if p.sorted > 0 {
+		left = copy(scratch, tail)
+	}
+	for end := p.sorted; left > 0; left-- {
 		m := scratch[left-1]
 		place := sort.Search(end, func(i int) bool { return p.compare(p.marks[i], m) > 0 })
 		copy(p.marks[place+left:], p.marks[place:end])
@@ -217,14 +170,31 @@ func (p *partition) sortTail(scratch []mark) []mark {
 	return scratch
 }
 
+// sortFew is a stable insertion sort.
+func (p *partition) sortFew(marks []mark) {
+	for i := 1; i < len(marks); i++ {
+		m, place := marks[i], i
+		for ; place > 0 && (marks[place-1].high > m.high || marks[place-1].high == m.high && p.compare(marks[place-1], m) > 0); place-- {
+			marks[place] = marks[place-1]
+		}
+		marks[place] = m
+	}
+}
+
 // sort is a stable radix sort, by the highest bits in which the marks differ.
 func (p *partition) sort(marks, scratch []mark) {
+	if len(marks) < leastRadix {
+		p.sortFew(marks)
+		return
+	}
 	var high, low uint64
 	for _, m := range marks {
 		high, low = high|(m.high^marks[0].high), low|uint64(m.low^marks[0].low)
 	}
-	if len(marks) < leastRadix || high|low == 0 {
-		slices.SortStableFunc(marks, p.compare)
+	if high|low == 0 {
+		if !marks[0].isWhole() {
+			slices.SortStableFunc(marks, p.compare)
+		}
 		return
 	}
 	width := min(bits.Len(uint(len(marks))), radixBits)

@@ -19,6 +19,7 @@ var errRotten = errors.New("a bad block")
 
 // rotten is a Snapshot, and its Iterator, in which some rows cannot be read.
 type rotten struct {
+	Snapshot
 	rows         []recent.Row
 	bad          map[int]bool
 	from, to, at int

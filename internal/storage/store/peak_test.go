@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/poison"
 )
 
 var peakCards = flag.Int("cards", 1_000_000, "how many cards BenchmarkPeak loads. It then applies one and a half times as many fares")
@@ -56,6 +57,7 @@ func (f *fares) write(size int, table keys.Table, columns ...int) {
 // BenchmarkPeak gives one store 100,000 fares for each second of its clock. Its figures are the whole process's CPU, with
 // all merges. A node has two thirds of the rows, so -cards 40000000 is its share of ten minutes at peak.
 func BenchmarkPeak(b *testing.B) {
+	defer poison.Set(false)()
 	const cards, entries, accounts = testTable + 1, testTable + 2, testTable + 3
 	f := fares{timedStore: newTimedStore(b)}
 	measure := func(unit string, count int, do func(n int)) {
@@ -69,12 +71,16 @@ func BenchmarkPeak(b *testing.B) {
 		b.ReportMetric(float64(processTime()-before)/float64(count), unit)
 	}
 	measure("ns/card", *peakCards, func(n int) { f.write(12, cards, n) })
+	counters := CountersOf(f.writer.engine)
+	written := func() uint64 { return counters.Written.Load() + counters.Merged.Load() }
+	loaded := written()
 	measure("ns/fare", *peakCards*3/2, func(n int) {
 		card := f.random.IntN(*peakCards)
 		f.write(12, cards, card)
 		f.write(26, entries, card, n)
 		f.write(12, accounts, f.random.IntN(2000))
 	})
+	b.ReportMetric(float64(written()-loaded)/float64(*peakCards*3/2), "B/fare")
 	get := func(present bool, table keys.Table, columns ...int) {
 		f.keys = f.keys[:0]
 		if row, refusal := f.Get(f.key(table, columns...), f.Frontier()); refusal != Answered || (row.Value != nil) != present {

@@ -259,16 +259,23 @@ func (p *Page) Size() (size int) {
 	return size
 }
 
-func (s *Store) scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
+// pinFor is findFor for one who reads a table without the lock. If it is answered, the caller must release the base.
+func (s *Store) pinFor(at clock.Timestamp, buckets keys.Set, table keys.Table) (*base, []*layer, Refusal) {
 	s.mu.RLock()
-	layers, refusal := s.findFor(at, q.Buckets, q.Span.Table, q.Span.Table)
+	defer s.mu.RUnlock()
+	layers, refusal := s.findFor(at, buckets, table, table)
 	if refusal != Answered {
-		s.mu.RUnlock()
+		return nil, nil, refusal
+	}
+	layers[0].base.refs.Add(1)
+	return layers[0].base, layers, Answered
+}
+
+func (s *Store) scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
+	b, layers, refusal := s.pinFor(at, q.Buckets, q.Span.Table)
+	if refusal != Answered {
 		return Page{}, refusal
 	}
-	b := layers[0].base
-	b.refs.Add(1)
-	s.mu.RUnlock()
 	defer b.release()
 
 	page, err := b.scan(q)

@@ -53,6 +53,25 @@ func (c *Client) holderFor(view *cluster.View, bucket keys.Bucket, p *piece) *cl
 	return other
 }
 
+// alike returns the buckets that each store of a site, and of this node's, has just as it has one.
+func alike(view *cluster.View, bucket keys.Bucket, site cluster.Site) keys.Set {
+	buckets, own := keys.All, view.Self().Site
+	for i := range view.Peers {
+		peer := &view.Peers[i]
+		if peer.Site != site && peer.Site != own {
+			continue
+		}
+		for _, set := range [...]*keys.Set{&peer.Status.Store.Complete, &peer.Status.Store.Salvage, &peer.Second} {
+			if set.Has(bucket) {
+				buckets = buckets.Intersect(*set)
+			} else {
+				buckets = buckets.Without(*set)
+			}
+		}
+	}
+	return buckets
+}
+
 func prompt(board *cluster.Board, peer *cluster.Peer, at clock.Timestamp) bool {
 	frontier := peer.Status.Store.Frontier
 	if peer.Process == board.Self {

@@ -70,7 +70,7 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		})
 	case *scanRequest:
 		lane := actor.Reads
-		if m.scan.Long() {
+		if m.scan.Long() || m.form != Rows {
 			lane = actor.Scans
 		}
 		s.serveUnless(func() bool { return s.store.isBehindForScan(&m.scan, m.at) }, lane, func(time.Duration) {
@@ -93,12 +93,16 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 }
 
 func (s *Server) page(m *scanRequest) (Page, Refusal) {
-	if len(m.program) == 0 {
+	switch {
+	case m.form == Packed:
+		return s.store.pack(&m.scan, m.at)
+	case m.form == Outlined:
+		return s.store.census(m.scan.Span.Table, m.scan.Buckets, m.at)
+	case len(m.program) == 0:
 		page, refusal := s.store.Scan(&m.scan, m.at)
 		page.Rows = s.matching(page.Rows, m.filter)
 		return page, refusal
-	}
-	if s.Summarize == nil {
+	case s.Summarize == nil:
 		return Page{}, NotHere
 	}
 	return s.store.summarize(m.scan.Span, Part{m.scan.Buckets, m.from}, m.at, s.Summarize(m.program))

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 )
 
 // timedStore is a Store on a real disk, with timedRows rows of 40 bytes, which have been flushed.
@@ -99,6 +100,17 @@ func BenchmarkStore(b *testing.B) {
 			rows += s.scanFrom(b, s.random.IntN(timedRows/2), 8192)
 		}
 		b.ReportMetric(float64(b.Elapsed())/float64(rows), "ns/op")
+	})
+	b.Run("packed", func(b *testing.B) {
+		var rows []recent.Row
+		count := 0
+		for b.Loop() {
+			span := keys.Span{Table: testTable, Narrow: true, Bucket: keys.Bucket(s.random.Uint32())}
+			page, _ := s.pack(&Scan{Span: span, Buckets: span.Buckets(), Limit: 4096}, s.Frontier())
+			rows, _ = page.Unpack(rows[:0])
+			count += len(rows)
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(count), "ns/op")
 	})
 	b.Run("top-ten", func(b *testing.B) {
 		for b.Loop() {

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/staged"
 )
 
@@ -89,6 +90,10 @@ func (b *base) release() {
 
 // Store is a node's rows. Any goroutine may Get and Scan. All else belongs to the frontier's core.
 type Store struct {
+	// Shortcuts may be set before the first Advance. Gathered counts those that have left writes unsorted.
+	Shortcuts *shortcut.Switches
+	Gathered  atomic.Uint64
+
 	env    actor.Env
 	writer *writer
 	age    runningTime
@@ -234,7 +239,11 @@ func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.T
 			}
 		}
 	})
-	l.end = through
+	if l.end = through; !s.Shortcuts.Allows(shortcut.Gathering) {
+		l.writes.settle()
+	} else if l.writes.unsettled.Load() {
+		s.Gathered.Add(1)
+	}
 	s.mu.Unlock()
 	if l.link != nil || l.writes.Size() > layerBytes && s.Steady() {
 		s.cut(through, l.held)
@@ -363,7 +372,9 @@ func (s *Store) Tend(view *cluster.View) {
 	if short {
 		every = shortFlushEvery
 	}
-	s.writer.engine.SetShortOfRoom(short)
+	if s.writer.engine.SetShortOfRoom(short); view.Epoch != nil {
+		s.writer.engine.SetFormat(view.Epoch.ActiveFormat())
+	}
 	s.forget(view, now)
 
 	wanted := s.flushed.at < s.flushThrough && s.flushThrough <= s.written.at ||

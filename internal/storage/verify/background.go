@@ -2,16 +2,16 @@ package verify
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/budget"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 )
 
-// Pace is the budget of the comparison in the background. The simulator makes all of it small.
+// Pace is the full speed of the comparison in the background. The simulator makes all of it small.
 type Pace struct {
 	// PageBytes is about how much each store reads in one step. The next follows after Pause, or after as long as that one
 	// took. So stores that are busy, and serve such pages last, are asked less often. With no Pause there are no steps.
@@ -26,8 +26,11 @@ type Pace struct {
 // Usual is the pace of a real node: at most 10 MiB a second.
 var Usual = Pace{PageBytes: 1 << 20, Pause: 100 * time.Millisecond, Rest: time.Minute, Patience: 15 * time.Minute, ShareEvery: 10 * time.Second}
 
-// slowdown lengthens the pause while any node refuses work, and before a step is tried again.
+// slowdown lengthens the pause before a step is tried again.
 const slowdown = 20
+
+// A step of fewer than fewRows costs next to nothing, and takes none of the budget.
+const fewRows = 256
 
 // background is the state of the endless comparison. Each step has a timestamp of its own, so it pins nothing.
 type background struct {
@@ -78,7 +81,7 @@ func (v *Verifier) endStep(next progress, p *pass, began time.Duration) {
 	view, now, missed := v.board.View.Load(), v.env.Now(), len(p.report.Unreached) > 0
 	v.waitingSince = cmp.Or(v.waitingSince, now)
 	again := missed && !next.missed && now < v.waitingSince+v.pace.Patience
-	if v.stepping, v.due = false, now+v.pauseAfter(now-began, again); again {
+	if v.stepping, v.due = false, now+v.pauseAfter(now-began, p.report, again); again {
 		return
 	}
 	if v.waitingSince = 0; v.progress.steps != next.steps {
@@ -98,12 +101,14 @@ func (v *Verifier) endStep(next progress, p *pass, began time.Duration) {
 }
 
 // pauseAfter returns the pause after a step that took so long, and may have missed a copy.
-func (v *Verifier) pauseAfter(took time.Duration, missed bool) time.Duration {
-	refuses := func(peer cluster.Peer) bool { return peer.Alive && peer.Status.Load.Refusing > 0 }
-	if missed || slices.ContainsFunc(v.board.View.Load().Peers, refuses) {
+func (v *Verifier) pauseAfter(took time.Duration, r *Report, missed bool) time.Duration {
+	switch {
+	case missed:
 		return max(took, slowdown*v.pace.Pause)
+	case r.Rows+r.InMemory < fewRows:
+		return max(took, v.pace.Pause)
 	}
-	return max(took, v.pace.Pause)
+	return max(took, v.board.Budget.Stretch(budget.Comparing, v.pace.Pause))
 }
 
 // end ends a pass. One that has missed a copy cannot show that a dispute is over.

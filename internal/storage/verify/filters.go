@@ -44,7 +44,7 @@ func (v *Verifier) tendFilters(view *cluster.View, now time.Duration) {
 	w.stepping = true
 	p := &pass{Verifier: v, position: w.position, at: v.store.Frontier(), report: new(Report)}
 	p.checkMemory(func() {
-		pause := v.pauseAfter(v.env.Now()-now, len(p.report.Unreached) > 0)
+		pause := v.pauseAfter(v.env.Now()-now, p.report, len(p.report.Unreached) > 0)
 		if w.position = p.position; len(w.memories) == 0 && w.sharesLeft == 0 {
 			pause = max(pause, v.pace.Rest)
 		}

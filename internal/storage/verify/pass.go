@@ -240,7 +240,7 @@ func (p *pass) note(d Difference) {
 	}
 	// The key stays out of the log, since it is a user's data.
 	if p.logging.Due(p.env.Now(), logEvery) {
-		p.env.Logger().Error("copies of a row differ; see \"Copies that differ\" in docs/monitoring.md", "table", d.Key.Table(),
+		p.env.Logger().Error("copies of a row differ; see \"Copies that differ\" in docs/runbook.md", "table", d.Key.Table(),
 			"bucket", d.Key.Bucket(), "majority", d.Settled, "odd_stores", d.Odd(), "odd_memory", d.Memory)
 	}
 }

@@ -79,5 +79,5 @@ func (v *Verifier) endProvingStep(p *pass, began time.Duration) {
 		s.open = s.open.Without(reached)
 	}
 	v.store.Prove(passed.Intersect(s.open))
-	s.rows, s.open, s.stepping, s.due = p.rows, s.open.Without(passed), false, now+v.pauseAfter(now-began, missed)
+	s.rows, s.open, s.stepping, s.due = p.rows, s.open.Without(passed), false, now+v.pauseAfter(now-began, p.report, missed)
 }
