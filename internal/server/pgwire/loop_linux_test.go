@@ -85,6 +85,11 @@ var (
 		"Bind - log|Execute -|Sync",
 		"Bind - when: ID|Execute -|Sync",
 		"Bind - glad|Execute -|Sync",
+		"Bind - pay: ID AMOUNT|Execute - 1|Sync",
+		"Bind - add: ID AMOUNT|Execute - 1|Bind - many: ID AMOUNT|Execute - 3|Bind - pay: ID AMOUNT|Execute - 2|Sync",
+		"Bind - begin|Execute - 1|Bind - pay: ID AMOUNT|Execute - 1|Bind - many: ID AMOUNT|Execute - 1|Bind - commit|Execute - 1|Sync",
+		"Bind - many: ID AMOUNT|Execute - 1|Execute - 1|Sync",
+		"Parse -: SELECT pay(i, $2) FROM generate_series(1, $1) i|Bind - -: ID AMOUNT|Execute - 2|Sync",
 	}
 	otherRequests = []string{
 		"SELECT * FROM t", "SELECT currval('log_id_seq'), lastval()", "SELECT commit_ts IS NULL FROM tidewater.last_transaction()",

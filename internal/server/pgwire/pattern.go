@@ -102,7 +102,7 @@ func (p *pattern) learnRequest(request []byte) bool {
 		case msgParse:
 			parsed = true
 		case msgExecute:
-			if portal, limit := m.string(), m.int32(); !bound || len(portal) > 0 || limit > 0 {
+			if portal := m.string(); !bound || len(portal) > 0 {
 				return false
 			}
 			bound = false
@@ -133,7 +133,7 @@ func (p *pattern) learnReplies(replies []byte, sc *session.Shortcut) bool {
 		var whole []byte
 		switch whole, replies = nextMessage(replies); whole[0] {
 		case 'D':
-		case 'C':
+		case 'C', byte(session.PortalSuspended):
 			if executes++; sc.Runs(executes - 1) {
 				p.replies, fixed = append(p.replies, fixed), nil
 			} else {

@@ -18,6 +18,10 @@ const maxLocalText = 256 << 10
 // admit recognises a query that asks only about the connection or the node, such as one of
 // tidewater.last_transaction() or set_config(). That is one which names such a function, and compiles without a catalog.
 func (e *Engine) admit(st *statement) {
+	if strings.EqualFold(st.Text, unlockAllQuery) {
+		st.ifUnlocked = newStatement(st.Statement, nil, st.offset)
+		st.ifUnlocked.makeLocal(e.planWithoutCatalog(st.ifUnlocked))
+	}
 	if st.Node.GetSelectStmt() == nil || !namesOnlyLocalFunctions(st.Text) {
 		return
 	}
@@ -28,15 +32,42 @@ func (e *Engine) admit(st *statement) {
 	if len(st.Text) > maxLocalText {
 		return
 	}
+	if plan := e.planWithoutCatalog(st); plan != nil && answersLocally(plan) {
+		st.makeLocal(plan)
+	}
+}
+
+// planWithoutCatalog returns nil if the statement does not compile so.
+func (e *Engine) planWithoutCatalog(st *statement) *engine.Plan {
 	r := e.bareRunners.Get().(*runner)
 	defer e.bareRunners.Put(r)
 	if r.begin(noDatabase{ctx: context.Background()}, new(program), nil) != nil {
-		return
+		return nil
 	}
-	declared := readTypes(&reader{data: []byte(st.key)})
-	if plan, err := r.x.Plan(engine.NewQuery(st.Statement, declared)); err == nil && answersLocally(plan) {
+	plan, err := r.x.Plan(engine.NewQuery(st.Statement, readTypes(&reader{data: []byte(st.key)})))
+	if err != nil {
+		return nil
+	}
+	return plan
+}
+
+func (st *statement) makeLocal(plan *engine.Plan) {
+	if plan != nil {
 		st.local, st.fixed = plan, st.shapeOf(plan)
 	}
+}
+
+// unlockAllQuery is what pools such as asyncpg's send, as a simple query, whenever they take a connection back. As a query of the
+// database it would cost each of their requests a second round trip to another site.
+const unlockAllQuery = "SELECT pg_advisory_unlock_all()"
+
+// localIfUnlocked returns the statement that is to stand for one of a simple query. The locks of statements that have yet to
+// run count too. In a block the query may be the one that takes the snapshot, and it takes a name that waits.
+func (s *Session) localIfUnlocked(st *statement) *statement {
+	if st.ifUnlocked == nil || s.locks.holder != nil || s.started || s.block != noBlock || s.nextName != "" {
+		return st
+	}
+	return st.ifUnlocked
 }
 
 // localFunctions tell or change nothing but the connection's own state, and so need no catalog to authorize them.

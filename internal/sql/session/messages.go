@@ -66,7 +66,7 @@ func (s *Session) continueQuery() {
 		if next.statement.empty() && s.block == noBlock && s.started {
 			s.commitAtOnce() // Its reply must not come before the error of a pipeline that it ends.
 		}
-		p := &portal{prepared: s.newPrepared(next.statement), args: next.args, written: next.written, commented: next.commented}
+		p := &portal{prepared: s.newPrepared(s.localIfUnlocked(next.statement)), args: next.args, written: next.written, commented: next.commented}
 		p.prepared.offset = next.offset
 		s.describeLater(p.prepared)
 		if next.statement.Lifted {
@@ -178,13 +178,14 @@ func (s *Session) DescribePortal(name []byte) {
 func (s *Session) Execute(name []byte, limit int) {
 	if s.noteRequested(1); s.enter() {
 		if p := s.findPortal(name); p != nil && s.allows(p.prepared.statement) {
+			limit = max(limit, 0)
 			s.noteArrival()
-			s.trail.noteExecute(p.prepared.statement)
+			s.trail.noteExecute(p.prepared.statement, limit)
 			s.beginCall(p)
 			if !p.prepared.statement.empty() {
 				s.pipelined++
 			}
-			s.execute(p, max(limit, 0))
+			s.execute(p, limit)
 		}
 	}
 }

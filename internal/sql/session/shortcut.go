@@ -32,13 +32,20 @@ type Shortcut struct {
 	digest   uint64
 	// runs has a bit for each of the request's Executes, which is clear for BEGIN and COMMIT.
 	runs uint64
-	// forms has the statement of each.
-	forms []*monitor.Form
+	// executes has one for each.
+	executes []shortExecute
 	// guesses has the shape that the template expects of each statement that the request parses.
 	guesses []*shape
 	// unnamed is the statement that the request's last Parse made, if it had any.
 	unnamed *prepared
 	seeded  bool
+}
+
+// shortExecute is what a shortcut keeps of an Execute.
+type shortExecute struct {
+	form *monitor.Form
+	// limit, if not 0, is the number of rows after which its portal is suspended. The request does not fetch from it again.
+	limit int
 }
 
 // Runs reports whether the answer has the result of an Execute, given its place among those of the request.
@@ -55,8 +62,7 @@ const (
 
 // trail follows the present request.
 type trail struct {
-	stage    trailStage
-	executes int
+	stage trailStage
 	Shortcut
 }
 
@@ -89,7 +95,7 @@ type lent struct {
 }
 
 func (s *Session) beginTrail() {
-	s.trail = trail{Shortcut: Shortcut{forms: emptied(s.trail.forms), guesses: emptied(s.trail.guesses)}}
+	s.trail = trail{Shortcut: Shortcut{executes: emptied(s.trail.executes), guesses: emptied(s.trail.guesses)}}
 	// A resumed call has an older template, which the request's program may no longer fit.
 	if s.isPlain() && !s.loan.resumes {
 		s.trail.stage = beforeCall
@@ -128,23 +134,22 @@ func (t *trail) noteParse(name []byte, p *prepared) {
 }
 
 // noteExecute comes before a statement is run.
-func (t *trail) noteExecute(st *statement) {
+func (t *trail) noteExecute(st *statement, limit int) {
 	command := st.Node.GetTransactionStmt()
 	begins := command.GetKind() == pg.TransactionStmtKind_TRANS_STMT_BEGIN || command.GetKind() == pg.TransactionStmtKind_TRANS_STMT_START
 	switch {
-	case t.stage != beforeCall || t.executes == maxShortcutStatements:
+	case t.stage != beforeCall || len(t.executes) == maxShortcutStatements:
 		t.stage = offTrail
 	case st.query != nil && st.local == nil && st.Node.GetCopyStmt() == nil:
-		t.runs |= 1 << t.executes
-	case begins && t.executes == 0:
+		t.runs |= 1 << len(t.executes)
+	case begins && len(t.executes) == 0:
 	case command.GetKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT && !command.Chain && t.runs != 0:
 	default:
 		t.stage = offTrail
 	}
 	if t.stage != offTrail {
-		t.forms = append(t.forms, &st.form)
+		t.executes = append(t.executes, shortExecute{&st.form, limit})
 	}
-	t.executes++
 }
 
 // noteCall follows a transaction that has been answered, of which encoded was the program.
@@ -164,7 +169,7 @@ func isPlainAnswer(answer []byte) bool {
 	for len(answer) > 0 {
 		kind, body, rest := nextRecord(answer)
 		switch answer = rest; kind {
-		case recordRow, recordTag, recordSelected, recordDrawn:
+		case recordRow, recordTag, recordSelected, recordSuspended, recordDrawn:
 		case recordShape:
 			if len(body) > 0 {
 				return false
@@ -177,13 +182,13 @@ func isPlainAnswer(answer []byte) bool {
 }
 
 // Shortcut returns that of the request which is just ending, if it has one. The caller must see to it that the request had only
-// unnamed portals, each run at once and whole, and that it parsed the unnamed statement before it used that.
+// unnamed portals, each run at once and only once, and that it parsed the unnamed statement before it used that.
 func (s *Session) Shortcut() (Shortcut, bool) {
 	sc := s.trail.Shortcut
 	if s.trail.stage != afterCall || sc.runs == 0 {
 		return Shortcut{}, false
 	}
-	sc.forms, sc.guesses = slices.Clone(sc.forms), slices.Clone(sc.guesses)
+	sc.executes, sc.guesses = slices.Clone(sc.executes), slices.Clone(sc.guesses)
 	return sc, true
 }
 
@@ -268,7 +273,7 @@ func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
 	l.call.Template, l.call.Arguments, l.call.Digest = sc.template, a.encoded, sc.digest^digestOfArguments(a.encoded)
 	started := s.txn.StartCall(in, &l.call)
 	if l.resumes = started; l.resumes {
-		s.monitored.Announce(sc.forms[bits.TrailingZeros64(sc.runs)])
+		s.monitored.Announce(sc.executes[bits.TrailingZeros64(sc.runs)].form)
 	}
 	return started
 }
@@ -285,20 +290,18 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 	}
 	l := &s.loan
 	s.monitorCall()
-	var to reply
-	for begun := false; len(answer) > 0; {
-		kind, body, rest := nextRecord(answer)
-		switch answer = rest; kind {
+	for runs := l.shortcut.runs; len(answer) > 0; {
+		switch kind, body, rest := nextRecord(answer); kind {
 		case recordShape:
+			answer = rest
 		case recordDrawn:
 			s.draws.readLatest(body)
 			s.endDraws(true)
+			answer = rest
 		default:
-			if !begun {
-				beforeResult()
-			}
-			begun = !kind.ends()
-			s.sendRecord(&to, kind, body)
+			beforeResult()
+			answer = s.sendResult(answer, l.shortcut.executes[bits.TrailingZeros64(runs)].limit)
+			runs &= runs - 1
 		}
 	}
 	s.txn.EndCall()
@@ -314,11 +317,29 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 	return true
 }
 
+// sendResult sends the result with which a plain answer goes on, and returns what follows that. As in PostgreSQL, a portal that has
+// given as many rows as were asked for is suspended, even if it has no more.
+func (s *Session) sendResult(answer []byte, limit int) (rest []byte) {
+	var to reply
+	for rows := 0; ; rows++ {
+		kind, body, rest := nextRecord(answer)
+		switch answer = rest; {
+		case limit == 0 || rows < limit:
+			s.sendRecord(&to, kind, body)
+		case kind.ends():
+			s.out.Signal(PortalSuspended)
+		}
+		if kind != recordRow {
+			return rest
+		}
+	}
+}
+
 // monitorCall tells the monitor of the statements whose results are about to be sent.
 func (s *Session) monitorCall() {
 	l := &s.loan
-	for i, form := range l.shortcut.forms {
-		s.monitored.Add(form, l.shortcut.Runs(i))
+	for i, execute := range l.shortcut.executes {
+		s.monitored.Add(execute.form, l.shortcut.Runs(i))
 	}
 	if !l.shortcut.Runs(0) {
 		s.monitored.Answer(0) // BEGIN

@@ -65,7 +65,7 @@ func (c *shortcutTaker) call(sc *Shortcut) {
 	batch := c.db.NewBatch(func() { close(settled) })
 	var a Arguments
 	a.Begin(sc)
-	for range sc.forms {
+	for range sc.executes {
 		a.Add(nil, nil)
 	}
 	if !c.Lend(func() {}) || !c.StartCall(batch, sc, &a) {

@@ -30,6 +30,8 @@ type statement struct {
 	query *engine.Query
 	// local is set for a query that is answered without a transaction.
 	local *engine.Plan
+	// ifUnlocked is set on unlockAllQuery. It is the same with a local plan, for a connection that has no lock to release.
+	ifUnlocked *statement
 	// mayBeLocal is set on a template whose statements might have a local plan.
 	mayBeLocal bool
 	temporary  tempWords
