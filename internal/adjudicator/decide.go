@@ -433,14 +433,10 @@ func (t *term) logCommit(c *commitlog.Commit, locked []lock.Lock) (encoded []byt
 	if err := t.logged.Add(c); err != nil {
 		t.stopLogging(err)
 	}
-	start, size := len(t.entry.Buffer()), 0
-	for i := range c.Writes {
-		size += c.Writes[i].EncodedSize()
-	}
-	t.entry.Grow(size)
+	start := len(t.entry.Buffer())
 	t.answerKeys.encrypt(c)
 	prefetch.Ahead(t.entry.Buffer(), start)
-	c.Fields(&t.entry)
+	t.entry.Print(c.AppendTo)
 	// A full entry leaves at once. The voters then have it while its writes are being remembered.
 	if encoded = t.entry.Buffer()[start:]; len(t.entry.Buffer()) > entryBytes {
 		t.closeEntry(c.Timestamp, t.env.Now())

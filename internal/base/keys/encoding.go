@@ -1,6 +1,10 @@
 package keys
 
-import "tidewater/internal/base/wire"
+import (
+	"encoding/binary"
+
+	"tidewater/internal/base/wire"
+)
 
 // Fields implements wire.Value.
 func (k *Key) Fields(c *wire.Codec) {
@@ -33,39 +37,37 @@ func (w *Write) Fields(c *wire.Codec) {
 		c.Scan(w.DecodeAt)
 		return
 	}
-	if len(w.Key) <= maxShort && len(w.Value) <= maxShort && w.Changed < 0x80 {
-		c.Print(func(dst []byte) []byte { return w.appendShort(dst) })
-		return
-	}
-	op := w.Op
-	if op == Update && w.Changed != Whole {
-		op = updateOfColumns
-	}
-	if wire.Int(c, &op); op == updateOfColumns {
-		wire.Int(c, &w.Changed)
-	}
-	wire.Bytes(c, &w.Key)
-	wire.Bytes(c, &w.Value)
+	c.Print(w.appendTo)
 }
 
-// In most writes every number takes one byte, as the length of up to maxShort bytes does.
-const maxShort = 0x7f - 1
+// AppendWrites appends what wire.Slice makes of some writes. All commits wait for that.
+func AppendWrites(dst []byte, writes []Write) []byte {
+	size := binary.MaxVarintLen32
+	for i := range writes {
+		size += writes[i].EncodedSize()
+	}
+	if size > cap(dst)-len(dst) {
+		dst = wire.Grow(dst, size)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(writes)))
+	for i := range writes {
+		dst = writes[i].appendTo(dst)
+	}
+	return dst
+}
 
-// appendShort encodes such a one. All commits wait for that.
-func (w *Write) appendShort(dst []byte) []byte {
+func (w *Write) appendTo(dst []byte) []byte {
 	if w.Op == Update && w.Changed != Whole {
-		dst = append(dst, byte(updateOfColumns), byte(w.Changed), shortLength(w.Key))
+		dst = binary.AppendUvarint(append(dst, byte(updateOfColumns)), uint64(w.Changed))
 	} else {
-		dst = append(dst, byte(w.Op), shortLength(w.Key))
+		dst = append(dst, byte(w.Op))
 	}
-	return append(append(append(dst, w.Key...), shortLength(w.Value)), w.Value...)
-}
-
-func shortLength(b []byte) byte {
-	if b == nil {
-		return 0
+	// In most writes each length takes one byte.
+	const maxShort = 0x7f - 1
+	if key, value := w.Key, w.Value; len(key) <= maxShort && len(value) <= maxShort && key != nil && value != nil {
+		return append(append(append(append(dst, byte(len(key)+1)), key...), byte(len(value)+1)), value...)
 	}
-	return byte(len(b) + 1)
+	return wire.AppendBytes(wire.AppendBytes(dst, w.Key), w.Value)
 }
 
 // DecodeAt reads the write at a place in data, and returns the next place, or wire.Bad.

@@ -147,17 +147,22 @@ func Flags(c *Codec, flags ...*bool) {
 
 // Bytes codes a byte slice, and keeps nil apart from empty.
 func Bytes[T ~[]byte](c *Codec, v *T) {
-	switch {
-	case c.decoding:
-		*v = nil
-		if n := c.uvarint(); n > 0 {
-			*v = c.take(n - 1)
-		}
-	case *v == nil:
-		c.buf = append(c.buf, 0)
-	default:
-		c.buf = Extend(binary.AppendUvarint(c.buf, uint64(len(*v))+1), *v)
+	if !c.decoding {
+		c.buf = AppendBytes(c.buf, *v)
+		return
 	}
+	*v = nil
+	if n := c.uvarint(); n > 0 {
+		*v = c.take(n - 1)
+	}
+}
+
+// AppendBytes appends what Bytes writes.
+func AppendBytes(dst, v []byte) []byte {
+	if v == nil {
+		return append(dst, 0)
+	}
+	return Extend(binary.AppendUvarint(dst, uint64(len(v))+1), v)
 }
 
 // String codes a string.

@@ -65,33 +65,32 @@ func (m *Commit) Fields(c *wire.Codec) {
 		c.Scan(m.decode)
 		return
 	}
-	m.encodeHeader(c)
-	wire.Slice(c, &m.Writes)
+	c.Print(m.AppendTo)
 }
 
+// AppendTo appends the commit's encoding.
+func (m *Commit) AppendTo(b []byte) []byte { return keys.AppendWrites(m.appendHeader(b), m.Writes) }
+
 // encodeHeader writes all but the writes.
-func (m *Commit) encodeHeader(c *wire.Codec) {
+func (m *Commit) encodeHeader(c *wire.Codec) { c.Print(m.appendHeader) }
+
+func (m *Commit) appendHeader(b []byte) []byte {
 	span := m.Timestamp - m.Start
 	flags := flagIf(m.Origin != 0, hasOrigin) | flagIf(m.Commuted, commuted) | flagIf(m.Wrote, wrote) | flagIf(m.OnlyName, onlyName) |
 		flagIf(m.Format >= stampedSince, stamped) | flagIf(m.Format >= wire.Format10 && m.StagedWrites != 0, countsStaged) | flagIf(m.Encrypted, encrypted)
-	c.Print(func(b []byte) []byte {
-		b = binary.LittleEndian.AppendUint64(b, uint64(m.Timestamp))
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(span)), flags)
-		if flags&stamped != 0 {
-			b = binary.AppendUvarint(b, uint64(m.Format))
-		}
-		if flags&hasOrigin != 0 {
-			b = binary.LittleEndian.AppendUint64(b, uint64(m.Origin))
-			b = binary.AppendUvarint(binary.AppendUvarint(b, m.Request), uint64(m.Reruns))
-		}
-		return b
-	})
+	b = binary.LittleEndian.AppendUint64(b, uint64(m.Timestamp))
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(span)), flags)
+	if flags&stamped != 0 {
+		b = binary.AppendUvarint(b, uint64(m.Format))
+	}
 	if flags&hasOrigin != 0 {
-		wire.Bytes(c, &m.Answer)
+		b = binary.LittleEndian.AppendUint64(b, uint64(m.Origin))
+		b = wire.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(b, m.Request), uint64(m.Reruns)), m.Answer)
 	}
 	if flags&countsStaged != 0 {
-		wire.Int(c, &m.StagedWrites)
+		b = binary.AppendUvarint(b, uint64(m.StagedWrites))
 	}
+	return b
 }
 
 func flagIf(set bool, flag uint64) uint64 {
