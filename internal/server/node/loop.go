@@ -159,10 +159,18 @@ func (l *loop) run(ctx context.Context, core actor.Core) {
 	defer l.timer.Stop()
 	l.mu.Lock()
 	l.taken = false
+	var favour favour
+	defer favour.drop()
 	for {
-		l.turnAndUnlock()
+		busy := l.part == actor.Adjudicator && l.apart
+		if l.turnAndUnlock(); !busy || len(l.wake) == 0 {
+			favour.drop() // The thread is about to run other goroutines.
+		}
 		select {
 		case <-l.wake:
+			if busy {
+				favour.take()
+			}
 			l.mu.Lock()
 		case <-ctx.Done():
 			return
