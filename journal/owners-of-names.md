@@ -128,6 +128,20 @@ So there is one test, `isTiedTo`, for requests, questions and functions alike. A
 
 We first meant to note a login's space as one that its taken role had left. But a pool's second tenant is often granted before it gets its space, and would then meet the first for ever. So the catalog counts such changes, a fate records the count, and only older fates are in doubt.
 
+## Moves before format 12
+
+The catalog of format 11 cannot have the spaces that a role has left, so [a move during the upgrade was forgotten](bugs/move-before-format-12-is-not-noted.md).
+
+| for such a move | why not |
+| --- | --- |
+| note it in the catalog anyway | that changes a released format, and a node of 0.3.0 drops the note at its next schema change |
+| refuse it until the upgrade is finalized | that stops a `REVOKE`, which may be urgent, and stops nothing at a node of 0.3.0 |
+| work it out from the fates' lists while finalizing | that reads a day's names, and misses a space that has given none |
+| tie all spaces that exist then | all tenants would meet for ever |
+| **note it in a row of its own, with the roles as they then were** | we chose this. 0.3.0 neither reads nor drops the row, and the same code that follows a schema change finds what 0.3.0 has moved since |
+
+We had first taken the first three for all the options.
+
 ## Where it is kept
 
 - **One key, and 42501 for a stranger.** A back office without its grant would fail loudly. But the error tells that the name has been used, and a stranger that comes first still takes it.

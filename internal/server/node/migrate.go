@@ -23,6 +23,9 @@ func (p *process) migrate(ctx context.Context) {
 			return
 		}
 		view := p.board.View.Load()
+		if view.Trouble == "" { // The first member may be of an earlier release. A try that fails is made again in a second.
+			_ = p.sql.WatchRoles(ctx, p.Gateway)
+		}
 		first := slices.IndexFunc(view.Epoch.Members, func(m cluster.Member) bool {
 			peer := view.Peer(m.ID)
 			return m.ID == p.board.Self.Node || peer.Alive && peer.Status.Ready

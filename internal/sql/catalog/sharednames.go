@@ -79,8 +79,7 @@ func (c *Catalog) PastNameSpaces(oid uint32) []string {
 
 // NoteFormerNameSpaces brings FormerNameSpaces and BorrowedUntil up to date, given the catalog before a change.
 func (c *Catalog) NoteFormerNameSpaces(before *Catalog) {
-	sameGroups := func(a, b *Role) bool { return a.OID == b.OID && slices.Equal(a.MemberOf, b.MemberOf) }
-	if slices.Equal(before.nameSpaceSettings(), c.nameSpaceSettings()) && slices.EqualFunc(before.Roles, c.Roles, sameGroups) {
+	if c.PlacesRolesLike(before) {
 		return
 	}
 	past, present := before.nameSpacesByRole(), c.nameSpacesByRole()

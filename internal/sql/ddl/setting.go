@@ -7,7 +7,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -85,13 +84,6 @@ func (c *Change) checkNameSpace(s catalog.Setting) {
 		fail.With(pgerr.NotSupported, "%s cannot be set for %q; have it take a role that is in the space", s.Name, s.Role)
 	case s.Value == "":
 		fail.With("22023", "%s cannot be empty; use RESET to take a role out of its space", s.Name)
-	}
-}
-
-// keepFormerNameSpaces lets a copy of a request meet the name that its role gave in an earlier space.
-func (c *Change) keepFormerNameSpaces() {
-	if c.before.Reached(wire.Format12) {
-		c.Catalog.NoteFormerNameSpaces(c.before.Catalog)
 	}
 }
 

@@ -56,7 +56,6 @@ func (c *Change) store() {
 	c.orderIfNamesChange()
 	c.keepFormerNames()
 	c.keepPublicationNames()
-	c.keepFormerNameSpaces()
 	c.requireSound()
 	c.payForNumbers()
 	c.tx.Store(c.before, c.Catalog, c.requireRoom)

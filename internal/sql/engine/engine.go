@@ -114,6 +114,8 @@ type Engine struct {
 	audits     failedAudits
 	hopeless   map[keys.Table]bool
 	hopelessIn wire.Format
+	// watched is the catalog that WatchRoles has last noted.
+	watched *catalog.Catalog
 
 	// decoding is held while a catalog is made ready, which all transactions ask for at the same moment.
 	decoding sync.Mutex

@@ -193,6 +193,7 @@ func (e editor) Store(base *plan.Schema, c *catalog.Catalog, check func(size int
 	if e.refresh(); x.schema.Catalog != base.Catalog {
 		fail.With(pgerr.Internal, "the statement was refused, since it would undo another change to the schema")
 	}
+	x.engine.keepFormerNameSpaces(x.run, base.Catalog, c)
 	image := x.schema.image.Next(c)
 	if x.schema.id == "" { // The format alone is no change, and a restore needs a cluster without a catalog.
 		if _, alike := compare(x.schema.image.Next(e.Copy(base)), image); alike {

@@ -126,6 +126,9 @@ func (e *Engine) migrate(a *auditor, to wire.Format) migration {
 		}
 		e.auditChanged(a, found, first, old, c)
 	}
+	if old.Catalog.Format < wire.Format12 && to >= wire.Format12 {
+		takeInRoleNote(run, c)
+	}
 	run.Check(migrate.Rows(run.Tx, c, to))
 	for _, progress := range migrate.OutdatedBuilds(c) {
 		exec.Spoil(run, progress, ddl.ErrOvertaken)

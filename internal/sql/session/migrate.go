@@ -25,3 +25,8 @@ func (e *Engine) MigrateNow(ctx context.Context, db txn.Database, to wire.Format
 	}
 	return e.Migrate(ctx, db, to, logger)
 }
+
+// WatchRoles notes the name spaces that roles leave at nodes of an earlier release. Every node calls it now and then.
+func (e *Engine) WatchRoles(ctx context.Context, db txn.Database) error {
+	return e.sql.WatchRoles(ctx, db)
+}

@@ -143,6 +143,9 @@ func TestNamesKeepTheirRuleInAllShortHistories(t *testing.T) {
 	for _, beginning := range slices.Sorted(maps.Keys(beginnings)) {
 		try := func(format wire.Format, changes ...roleChange) {
 			before := beginnings[beginning]
+			if format == wire.Format11 && before != nil { // Its fates do not tell whether the pool still took the cafe for a part of the shop.
+				before = slices.Concat([]roleChange{revokeRole("cafe", "pool")}, before, []roleChange{grantRole("cafe", "pool")})
+			}
 			worlds := worldsAfter(format, slices.Concat(before, changes))
 			if worlds == nil {
 				return

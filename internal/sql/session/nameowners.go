@@ -90,7 +90,19 @@ func (n nameRule) Check(tx txn.Tx, name string, fates txn.Fates) error {
 	if !known { // Its statement will fail, or the snapshot is too old to count.
 		return nil
 	}
-	return nameowner.NewJudge(c, n.engine.sql.Format(), g).Check(name, fates)
+	judge, err := n.judge(tx, c, g)
+	if err != nil {
+		return err
+	}
+	return judge.Check(name, fates)
+}
+
+func (n nameRule) judge(tx txn.Tx, c *catalog.Catalog, g nameowner.Giver) (*nameowner.Judge, error) {
+	c, err := n.engine.sql.WithFormerNameSpaces(tx, c)
+	if err != nil {
+		return nil, err
+	}
+	return nameowner.NewJudge(c, n.engine.sql.Format(), g), nil
 }
 
 func (n nameRule) Give(tx txn.Tx, name string, fates txn.Fates, wrote iter.Seq[keys.Table]) (txn.Owners, error) {
@@ -104,7 +116,10 @@ func (n nameRule) Give(tx txn.Tx, name string, fates txn.Fates, wrote iter.Seq[k
 	}
 	g, _ := n.giver.giver(c)
 	if len(fates) > 0 {
-		err = nameowner.NewJudge(c, format, g).CheckWriter(name, fates, wrote)
+		var judge *nameowner.Judge
+		if judge, err = n.judge(tx, c, g); err == nil {
+			err = judge.CheckWriter(name, fates, wrote)
+		}
 	}
 	return nameowner.Owners(c, format, g), err
 }
@@ -158,7 +173,7 @@ func (n nameRule) ask(tx txn.Tx, name string, fates txn.Fates) (txn.Answer, erro
 	if err != nil {
 		return txn.Answer{}, err
 	}
-	switch asker, err := n.askerFor(c, of); {
+	switch asker, err := n.askerFor(tx, c, of); {
 	case err != nil:
 		return txn.Answer{}, err
 	case purposeOfQuestion(of[0]) == forDecline:
@@ -168,7 +183,7 @@ func (n nameRule) ask(tx txn.Tx, name string, fates txn.Fates) (txn.Answer, erro
 	}
 }
 
-func (n nameRule) askerFor(c *catalog.Catalog, of txn.Owners) (*nameowner.Asker, error) {
+func (n nameRule) askerFor(tx txn.Tx, c *catalog.Catalog, of txn.Owners) (*nameowner.Asker, error) {
 	format := n.engine.sql.Format()
 	if last := n.lastAsker; last != nil && last.catalog == c && last.format == format && last.of == of {
 		return last.asker, nil
@@ -182,7 +197,11 @@ func (n nameRule) askerFor(c *catalog.Catalog, of txn.Owners) (*nameowner.Asker,
 	} else if !known || c.RoleByOID(actor) == nil {
 		return nil, pgerr.New("42501", "permission denied to settle an outcome, since the caller's role has been dropped or revoked, or has yet to commit")
 	}
-	asker := nameowner.NewAsker(c, format, g, actor)
+	noted, err := n.engine.sql.WithFormerNameSpaces(tx, c)
+	if err != nil {
+		return nil, err
+	}
+	asker := nameowner.NewAsker(noted, format, g, actor)
 	n.lastAsker = &lastAsker{c, format, of, asker}
 	return asker, nil
 }

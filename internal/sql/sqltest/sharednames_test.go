@@ -146,7 +146,7 @@ func TestNameOutlastsEveryChangeOfItsSpace(t *testing.T) {
 				finalize()
 				admin.must(c.change)
 				green.charges("a", spent)
-				if name == "it is renamed" && (from >= wire.Format11 || to >= wire.Format12) { // That looks like a move into a space that has the same text.
+				if name == "it is renamed" { // That looks like a move into a space that has the same text.
 					green.isDenied("a")
 				} else {
 					green.learns("a", "t")

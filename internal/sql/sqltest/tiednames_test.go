@@ -2,10 +2,8 @@ package sqltest
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/wire"
 )
 
@@ -144,16 +142,4 @@ func TestDefinerKeepsTheDoubtsOfItsCaller(t *testing.T) {
 	office.gives("SELECT paid('theirs')", "| f |")
 	office.gives("SELECT paid('late')", "| f |")
 	gate.charges("late", spent)
-}
-
-func TestMoveBeforeTheUpgradeIsFinalizedLeavesADoubt(t *testing.T) {
-	s, finalize := serverUpgrading(t, wire.Format11, wire.Format12)
-	s.connect("tidewater", "tidewater").must(tiedRoles, inSpace("fares", "gate", "office"), inSpace("rides", "gate"))
-	finalize()
-	s.connectAs("gate", "NONE").charges("a", charged)
-	var evidence error
-	if told := s.connectAs("office", "NONE").run("SELECT committed FROM tidewater.outcome('a')"); !slices.Contains(told, denied) {
-		evidence = fmt.Errorf("the space that the giver has left is told %q", told)
-	}
-	knownbug.Always(t, "move-before-format-12-is-not-noted", evidence)
 }
