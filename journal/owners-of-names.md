@@ -124,7 +124,8 @@ So there is one test, `isTiedTo`, for requests, questions and functions alike. A
 | --- | --- |
 | it is tied to all its login's spaces | a pool's login is in every tenant's, so no tenant could be told `false` of another's text |
 | it is tied to none | an office under a reporting role is told `false` of its gate's commit |
-| **it is tied to the space that is set for the login itself** | we chose this. An office that has its space from a group looks just like a pool, and is taken for one |
+| it is tied only to the space that is set for the login itself | our first choice. An office that has its space from a group looks just like a pool, and [was told `false`](bugs/office-under-a-role-is-taken-for-a-pool.md) |
+| **likewise, and its questions are also for other logins' requests in all its login's spaces** | we chose this. A pool's own requests under two roles stay apart, since it has said each time which it means |
 
 We first meant to note a login's space as one that its taken role had left. But a pool's second tenant is often granted before it gets its space, and would then meet the first for ever. So the catalog counts such changes, a fate records the count, and only older fates are in doubt.
 

@@ -11,4 +11,4 @@
 
 **Fix.** The caller is [tied](../owners-of-names.md#ties) to the space that is set for its login, and a fate records that.
 
-**Cost.** It gets 42501, and not `true`. A space that the login has only from another group does not count, since a pool looks the same.
+**Cost.** It gets 42501, and not `true`. A space that the login has from another group [counts only for questions](office-under-a-role-is-taken-for-a-pool.md).

@@ -11,10 +11,21 @@ import (
 	"tidewater/internal/txn"
 )
 
+// Purpose is why a question is asked.
+type Purpose uint8
+
+const (
+	// ForOutcome is that of tidewater.outcome.
+	ForOutcome Purpose = iota
+	// ForDecline is that of a transaction which has failed under the name. It may forbid that in no space too, since the name is its own.
+	ForDecline
+)
+
 // Asker answers one caller's questions, by one catalog. The answer false is leave to send a request again, so it must bind whoever
 // sent the first. A gate that asks after its own request looks like an office that asks after the gate's. So only a caller that a
 // superuser has put in a space may forbid a name.
 type Asker struct {
+	purpose Purpose
 	// judges has the caller's, and then that of the owner of a function through which it asks.
 	judges []*Judge
 	// spaces are those that its false binds, and owners how that is recorded.
@@ -23,8 +34,8 @@ type Asker struct {
 }
 
 // NewAsker returns the asker for a caller that has the privileges of actor, which is another role within a SECURITY DEFINER function.
-func NewAsker(c *catalog.Catalog, format wire.Format, caller Giver, actor uint32) *Asker {
-	a := &Asker{judges: []*Judge{NewJudge(c, format, caller)}}
+func NewAsker(c *catalog.Catalog, format wire.Format, purpose Purpose, caller Giver, actor uint32) *Asker {
+	a := &Asker{purpose: purpose, judges: []*Judge{NewJudge(c, format, caller)}}
 	if actor != caller.Acting {
 		a.judges = append(a.judges, NewJudge(c, format, Giver{actor, actor}))
 	}
@@ -33,8 +44,13 @@ func NewAsker(c *catalog.Catalog, format wire.Format, caller Giver, actor uint32
 			a.spaces = ordered(slices.Concat(a.spaces, j.reached))
 		}
 	}
-	if a.owners = Owners(c, format, caller); len(a.spaces) > 0 {
-		a.owners = a.judges[0].record(caller, a.spaces)
+	switch j := a.judges[0]; {
+	case len(a.spaces) == 0:
+		a.owners = Owners(c, format, caller)
+	case purpose == ForOutcome && !includes(a.spaces, j.passedOver(caller)):
+		a.owners = j.recordForLogin(caller, a.spaces)
+	default:
+		a.owners = j.record(caller, a.spaces)
 	}
 	return a
 }
@@ -79,48 +95,49 @@ func (a *Asker) overlooks(j *Judge, f txn.Fate) bool {
 // isBoundBy reports whether a fate stops every request that the asker's false would. A role that the caller has taken ties it to
 // more than its spaces.
 func (a *Asker) isBoundBy(f txn.Fate) bool {
-	if caller := a.judges[0]; caller.Acting != caller.Login {
-		return f.Owners == txn.Everybody || f.Owners == a.owners
-	}
-	return a.coversSpaces(f)
+	caller := a.judges[0]
+	return a.hasOwners(f) || caller.Acting == caller.Login && a.coversSpaces(f)
 }
+
+func (a *Asker) hasOwners(f txn.Fate) bool { return f.Owners == txn.Everybody || f.Owners == a.owners }
 
 // coversSpaces reports whether a fate is of all the asker's spaces.
 func (a *Asker) coversSpaces(f txn.Fate) bool {
-	if f.Owners == txn.Everybody || f.Owners == a.owners {
+	if a.hasOwners(f) {
 		return true
 	}
 	o, err := a.judges[0].decode(f.Owners)
 	return err == nil && len(a.spaces) > 0 && includes(o.spaces, a.spaces)
 }
 
-// Ask answers tidewater.outcome.
+// Ask fails if the answer cannot be known.
 func (a *Asker) Ask(name string, fates txn.Fates) (txn.Answer, error) {
-	if a.judges[0].format < wire.Format11 {
+	if a.purpose == ForOutcome && a.judges[0].format < wire.Format11 {
 		return a.askByRoles(name, fates)
 	}
-	switch found, err := a.find(fates); {
-	case err != nil || found.committed != 0:
+	found, err := a.find(fates)
+	if err != nil || found.committed != 0 {
 		return txn.Answer{Committed: found.committed}, err
-	case len(a.spaces) == 0 && (!found.ended || found.closest != foreign):
-		return txn.Answer{}, errNoSpace(name)
-	case found.closest != foreign:
-		return txn.Answer{}, errUnknown(name)
-	default:
-		return txn.Answer{Open: !found.bound, Owners: a.owners}, nil
 	}
+	if err := a.refusal(name, found); err != nil {
+		return txn.Answer{}, err
+	}
+	return txn.Answer{Open: !found.bound, Owners: a.owners}, nil
 }
 
-// Decline is Ask for a transaction that has failed under the name. It may forbid that in no space too, since the name is its own.
-func (a *Asker) Decline(name string, fates txn.Fates) (txn.Answer, error) {
-	switch found, err := a.find(fates); {
-	case err != nil || found.committed != 0:
-		return txn.Answer{Committed: found.committed}, err
-	case found.closest == doubtful:
-		return txn.Answer{}, txn.ErrNameInDoubt(name)
-	default:
-		return txn.Answer{Open: !found.bound, Owners: a.owners}, nil
+// refusal says why the answer cannot be false, for a name whose own commit has not been found.
+func (a *Asker) refusal(name string, found findings) error {
+	switch {
+	case a.purpose == ForDecline && found.closest == doubtful:
+		return txn.ErrNameInDoubt(name)
+	case a.purpose == ForDecline:
+		return nil
+	case len(a.spaces) == 0 && (!found.ended || found.closest != foreign):
+		return errNoSpace(name)
+	case found.closest != foreign:
+		return errUnknown(name)
 	}
+	return nil
 }
 
 // askByRoles is Ask in format 10, where a question speaks for every role whose privileges the caller has.
@@ -171,8 +188,8 @@ func errUnknown(name string) error {
 	return &pgerr.Error{
 		Code:    insufficientPrivilege,
 		Message: fmt.Sprintf("permission denied to settle the outcome of %q, under which a transaction has committed that may or may not be of this name space", txn.NameText(name)),
-		Detail:  "Its role was in no space, or either role is in several or has changed its space, or the two share a role.",
-		Hint: "If this role is in several spaces, take a role that is in one. Otherwise have a superuser ask when the name committed, and look at " +
+		Detail:  "Its role was in no space, or in another that this login is in. Or either role is in several or has changed its space, or the two share a role.",
+		Hint: "If this login is in several spaces, take a role that is in the request's alone. Otherwise have a superuser ask when the name committed, and look at " +
 			"what it wrote. Do not send the request under another name before that.",
 	}
 }

@@ -16,8 +16,8 @@ type bearing uint8
 const (
 	// foreign is the fate of another name with the same text.
 	foreign bearing = iota
-	// unplaced is a fate in no space, which is foreign to a request of one that has a space. But a question may mean it.
-	unplaced
+	// askable is foreign to the giver's request, but its question may mean it. It is in no space, or in another of the giver's login.
+	askable
 	// doubtful may be that of a copy of the giver's request, or may not.
 	doubtful
 	// own is that of the giver's name.
@@ -99,6 +99,12 @@ func (j *Judge) betweenSpaces(o *owner, f txn.Fate) bearing {
 		return own
 	case j.isTiedTo(o):
 		return doubtful
+	case o.Login == j.Login: // It has said by its roles which space it means each time.
+		return foreign
+	case !o.listed && overlap(j.mayMean(o), j.ever(o.others...)):
+		return doubtful
+	case overlap(j.passedOver(j.Giver), slices.Concat(o.spaces, j.reach(o.Giver))):
+		return askable
 	}
 	return foreign
 }
@@ -149,6 +155,8 @@ func (j *Judge) towardsNoSpace(o *owner, could couldSend) bearing {
 		return own
 	case overlap(j.mayMean(o), ever), j.isDropped(o.Login), j.isDropped(o.Acting), j.isAmong(o):
 		return doubtful
+	case overlap(j.passedOver(j.Giver), ever):
+		return askable
 	case len(entered) > 0:
 		return foreign
 	}
@@ -156,7 +164,7 @@ func (j *Judge) towardsNoSpace(o *owner, could couldSend) bearing {
 	if groups := j.commonWriters(o); len(groups) > 0 && !j.couldHaveGranted(o, groups) && could(j.living(o)) {
 		return doubtful
 	}
-	return unplaced
+	return askable
 }
 
 func (j *Judge) withoutSpaces(o *owner, could couldSend) bearing {

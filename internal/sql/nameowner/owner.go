@@ -5,6 +5,7 @@
 //     either could have meant, or by a role.
 //  3. A fate in no space belongs to the space that its roles have since entered. Until then it is their own.
 //  4. Any other fate that may be that of one's own request is in doubt. It refuses a copy, and a commit in doubt is never called true or false.
+//  5. A question under a role may also mean another login's request in any space of its own login. Its false binds those too.
 //
 // A role that is in several spaces is in doubt with each. See journal/owners-of-names.md.
 package nameowner
@@ -28,7 +29,8 @@ type owner struct {
 	Giver
 	// spaces are in order.
 	spaces []string
-	// others are the groups of a giver that has no space. In an owner that is listed they are all its roles.
+	// others are the groups of a giver that has no space. With a space, they are a login whose other spaces its false binds too.
+	// In an owner that is listed they are all its roles.
 	others []uint32
 	// loginSpaces is as roles.loginSpaces had it, and era is the catalog's NameEra.
 	loginSpaces []string
@@ -70,16 +72,28 @@ const Unknown = txn.Owners(rune(recordMark))
 
 func (r roles) record(g Giver, spaces []string) txn.Owners {
 	switch {
+	case r.format >= wire.Format12 && len(spaces) == 0:
+		return r.encode(g, nil, r.groups(g.Acting))
 	case r.format >= wire.Format12:
-		o := owner{Giver: g, spaces: spaces, loginSpaces: r.loginSpaces(g), era: r.c.NameEra}
-		if len(spaces) == 0 {
-			o.others = r.groups(g.Acting)
-		}
-		return txn.Owners(wire.Append([]byte{recordMark}, &o))
+		return r.encode(g, spaces, nil)
 	case len(spaces) > 0:
 		return r.listOfSpaces(g, spaces)
 	}
 	return list(r.writers(g)...)
+}
+
+// recordForLogin is record for a false that also binds the other spaces of the asker's login. A pool's may be thousands, so from
+// format 12 it names only the login. Before, it lists them, as 0.3.0 does and needs.
+func (r roles) recordForLogin(g Giver, spaces []string) txn.Owners {
+	if r.format >= wire.Format12 {
+		return r.encode(g, spaces, []uint32{g.Login})
+	}
+	return r.listOfSpaces(g, ordered(slices.Concat(spaces, r.passedOver(g))))
+}
+
+func (r roles) encode(g Giver, spaces []string, others []uint32) txn.Owners {
+	o := owner{Giver: g, spaces: spaces, others: others, loginSpaces: r.loginSpaces(g), era: r.c.NameEra}
+	return txn.Owners(wire.Append([]byte{recordMark}, &o))
 }
 
 // Hold reports whether a catalog would record a name as its gateway has.

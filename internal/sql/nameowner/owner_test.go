@@ -47,7 +47,7 @@ func TestNameDoesNotGrowWithItsSpace(t *testing.T) {
 	for i := range uint32(3000) {
 		c.Roles = append(c.Roles, &catalog.Role{OID: 20000 + i, Name: fmt.Sprint("gate", i), Login: true, MemberOf: []string{"gates"}})
 	}
-	answer, err := NewAsker(c, wire.Format12, g, gate).Ask("a", nil)
+	answer, err := NewAsker(c, wire.Format12, ForOutcome, g, gate).Ask("a", nil)
 	if given := Owners(c, wire.Format12, g); err != nil || given != small || answer.Owners != small {
 		t.Errorf("a name has %d bytes of owners and a false %d, where they had %d: %v", len(given), len(answer.Owners), len(small), err)
 	}

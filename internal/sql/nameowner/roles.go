@@ -87,6 +87,15 @@ func (r roles) loginSpaces(g Giver) []string {
 	return nil
 }
 
+// passedOver returns the spaces of a login that has taken a role. Its requests are not in those, but it may be an office that asks
+// after another login's.
+func (r roles) passedOver(g Giver) []string {
+	if g.Acting == g.Login {
+		return nil
+	}
+	return r.ever(g.Login)
+}
+
 // actsAs reports whether a role is a giver's login, the role that it has taken, or a login that this is a member of.
 func (r roles) actsAs(g Giver, oid uint32) bool {
 	return oid == g.Login || slices.Contains(r.logins(Giver{g.Acting, g.Acting}), oid)

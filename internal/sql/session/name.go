@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
+	"tidewater/internal/sql/nameowner"
 	"tidewater/internal/txn"
 )
 
@@ -110,5 +111,5 @@ func (s *Session) declined() string {
 	if s.engine.sql.Format() < wire.Format10 || id.role == "" && id.loginIsSuperuser(s.siteSchema()) {
 		return text
 	}
-	return question(text, forDecline, 0, id.role)
+	return question(text, nameowner.ForDecline, 0, id.role)
 }

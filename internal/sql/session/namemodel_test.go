@@ -280,6 +280,15 @@ func (h *nameHistory) mayBeOneRequest() bool {
 		hadNone && inShop(then, x) && inShop(now, y) && len(h.everIn(x)) == 0
 }
 
+// mayAskAfter reports whether a deed is a question under a role, which may mean another caller's request in a space of its login.
+// The login's own requests under other roles do not count. But format 11 cannot record a false that leaves those out.
+func (h *nameHistory) mayAskAfter(asker deed, in world, giver party) bool {
+	isApart := asker.login == giver.login && (asker != h.first || in.format >= wire.Format12)
+	return asker.asks && asker.role != "" && !isApart && slices.ContainsFunc(h.everIn(giver), func(space string) bool {
+		return slices.Contains(h.everIn(party{login: asker.login}), space)
+	})
+}
+
 // stayed returns the one space that a caller was in all along, or "".
 func (h *nameHistory) stayed(c party) string {
 	ever := h.everIn(c)
@@ -295,6 +304,7 @@ func (h *nameHistory) brokenRule() string {
 	settled, untouched := gave || first.told == toldFalse, !second.asks && second.told == committed || second.asks && second.told == toldFalse
 	sameSpace := len(spacesThen) == 1 && slices.Equal(spacesThen, spacesNow)
 	x, y := h.stayed(first.party), h.stayed(second.party)
+	firstMeans, secondMeans := h.mayAskAfter(first, then, second.party), h.mayAskAfter(second, now, first.party)
 	// A name that was given in no space goes with its roles into one.
 	mayBeTrue := gave && (slices.Equal(spacesThen, spacesNow) && len(spacesNow) > 0 || h.mayBeOneRequest() && len(spacesThen) == 0 ||
 		first.login == second.login && len(spacesNow) == 0)
@@ -305,9 +315,9 @@ func (h *nameHistory) brokenRule() string {
 		return "a role in no space has forbidden a name"
 	case second.asks && !slices.Contains([]string{toldTrue, toldFalse, toldNothing}, second.told), !second.asks && second.told != committed && second.told != refused:
 		return "an answer is of no known kind"
-	case settled && h.mayBeOneRequest() && !second.asks && second.told == committed:
+	case settled && (h.mayBeOneRequest() || firstMeans && first.login != second.login && then.format >= wire.Format11) && !second.asks && second.told == committed:
 		return "a copy has committed"
-	case gave && second.asks && second.told == toldFalse && (h.mayBeOneRequest() || len(h.everIn(first.party)) == 0 && !h.hasEnteredByAGroup()):
+	case gave && second.asks && second.told == toldFalse && (h.mayBeOneRequest() || secondMeans || len(h.everIn(first.party)) == 0 && !h.hasEnteredByAGroup()):
 		return "false is said of a commit"
 	case first.asks && settled && len(spacesThen) > 0 && len(spacesNow) == 0 && !second.asks && second.told == committed:
 		return "false has not bound a role in no space"
@@ -315,7 +325,7 @@ func (h *nameHistory) brokenRule() string {
 		return "a space is not told of its commit"
 	case (second.asks && second.told == toldTrue || second.told == refused && h.secondAgain == toldTrue) && !mayBeTrue && !h.hasEnteredByAGroup():
 		return "another's commit has answered for a name"
-	case x != "" && y != "" && x != y && !untouched, !settled && len(spacesNow) > 0 && !untouched:
+	case x != "" && y != "" && x != y && !untouched && !(firstMeans && !second.asks) && !(secondMeans && gave), !settled && len(spacesNow) > 0 && !untouched:
 		return "a stranger has got in the way"
 	case first.told == toldFalse && h.firstAgain == toldTrue && then.format >= wire.Format11, second.told == toldFalse && h.secondAgain != toldFalse:
 		return "false was not final"

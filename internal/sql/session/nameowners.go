@@ -124,16 +124,9 @@ func (n nameRule) Give(tx txn.Tx, name string, fates txn.Fates, wrote iter.Seq[k
 	return nameowner.Owners(c, format, g), err
 }
 
-// A question has, in place of owners, its purpose, the OID of the role whose privileges it has, and the role that the login has taken.
-// One for all roles is a plain text.
-type purposeOfQuestion byte
-
-const (
-	forOutcome purposeOfQuestion = iota
-	forDecline
-)
-
-func question(text string, purpose purposeOfQuestion, actor uint32, role string) string {
+// question returns a name that has, in place of owners, its purpose, the OID of the role whose privileges it has, and the role
+// that the login has taken. One for all roles is a plain text.
+func question(text string, purpose nameowner.Purpose, actor uint32, role string) string {
 	return txn.OwnedName(text, txn.Owners(append(binary.BigEndian.AppendUint32([]byte{byte(purpose)}, actor), role...)))
 }
 
@@ -173,14 +166,11 @@ func (n nameRule) ask(tx txn.Tx, name string, fates txn.Fates) (txn.Answer, erro
 	if err != nil {
 		return txn.Answer{}, err
 	}
-	switch asker, err := n.askerFor(tx, c, of); {
-	case err != nil:
+	asker, err := n.askerFor(tx, c, of)
+	if err != nil {
 		return txn.Answer{}, err
-	case purposeOfQuestion(of[0]) == forDecline:
-		return asker.Decline(name, fates)
-	default:
-		return asker.Ask(name, fates)
 	}
+	return asker.Ask(name, fates)
 }
 
 func (n nameRule) askerFor(tx txn.Tx, c *catalog.Catalog, of txn.Owners) (*nameowner.Asker, error) {
@@ -191,8 +181,8 @@ func (n nameRule) askerFor(tx txn.Tx, c *catalog.Catalog, of txn.Owners) (*nameo
 	id := *n.settings.identity
 	id.role = string(of[5:])
 	g, known := id.giver(c)
-	actor := binary.BigEndian.Uint32([]byte(of[1:5]))
-	if purposeOfQuestion(of[0]) == forDecline {
+	purpose, actor := nameowner.Purpose(of[0]), binary.BigEndian.Uint32([]byte(of[1:5]))
+	if purpose == nameowner.ForDecline {
 		actor = g.Acting
 	} else if !known || c.RoleByOID(actor) == nil {
 		return nil, pgerr.New("42501", "permission denied to settle an outcome, since the caller's role has been dropped or revoked, or has yet to commit")
@@ -201,7 +191,7 @@ func (n nameRule) askerFor(tx txn.Tx, c *catalog.Catalog, of txn.Owners) (*nameo
 	if err != nil {
 		return nil, err
 	}
-	asker := nameowner.NewAsker(noted, format, g, actor)
+	asker := nameowner.NewAsker(noted, format, purpose, g, actor)
 	n.lastAsker = &lastAsker{c, format, of, asker}
 	return asker, nil
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/nameowner"
 	"tidewater/internal/txn"
 )
 
@@ -97,7 +98,7 @@ func (r *runner) Outcome(name string, actor *catalog.Role) (clock.Timestamp, err
 		fail.Raise(errZeroInName)
 	}
 	if actor != nil && !actor.Superuser && r.session.engine.sql.Format() >= wire.Format10 {
-		name = question(name, forOutcome, actor.OID, r.Role())
+		name = question(name, nameowner.ForOutcome, actor.OID, r.Role())
 	}
 	if r.unasked() {
 		return r.dryRun.open.PeekOutcome(name)

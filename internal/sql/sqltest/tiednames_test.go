@@ -52,6 +52,54 @@ func TestFalseUnderARoleBindsThoughTheSpaceHasSaidItBefore(t *testing.T) {
 	s.connectAs("gate", "worker").charges("a", spent)
 }
 
+func TestQuestionUnderARoleIsAlsoForTheSpacesOfItsLoginsGroups(t *testing.T) {
+	for _, format := range []wire.Format{wire.Format11, wire.Format12} {
+		for _, gateTakes := range []string{"NONE", "app"} {
+			t.Run(fmt.Sprint(gateTakes, " in ", format), func(t *testing.T) {
+				s, _ := serverUpgrading(t, format, format)
+				admin := s.connect("tidewater", "tidewater")
+				admin.must(tiedRoles, "CREATE USER rival", inSpace("rivals", "rival"), inSpace("reports", "worker"), "GRANT app TO gate")
+				gate, rival := s.connectAs("gate", gateTakes), s.connectAs("rival", "NONE")
+				gate.charges("early", charged)
+				admin.must(inSpace("fares", "app"), "GRANT app, worker TO office")
+				office := s.connectAs("office", "worker")
+				gate.charges("paid", charged)
+				office.isDenied("early")
+				office.isDenied("paid")
+				office.learns("late", "f")
+				gate.charges("late", spent)
+				gate.learns("late", "f")
+
+				// Its requests stay in the role's space, and so do its declines.
+				office.charges("paid", charged)
+				office.learns("paid", "t")
+				for _, name := range []string{"declined", "asked"} {
+					office.must("SET tidewater.next_name = " + name)
+					office.gives("SELECT 1 / count(*) FROM generate_series(1, 0)", "ERROR 22012")
+				}
+				gate.charges("declined", charged)
+				office.learns("asked", "f")
+				gate.charges("asked", spent)
+
+				rival.charges("late", charged)
+				rival.charges("theirs", charged)
+				office.learns("theirs", "f")
+			})
+		}
+	}
+}
+
+func TestFalseUnderARoleOutlastsItsLogin(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(tiedRoles, inSpace("fares", "app"), inSpace("reports", "worker"), "GRANT app TO gate; GRANT app, worker TO office")
+	s.connectAs("office", "worker").learns("a", "f")
+	for _, change := range []string{"REVOKE app FROM office", "DROP USER office"} {
+		admin.must(change)
+		s.connectAs("gate", "NONE").charges("a", spent)
+	}
+}
+
 func TestPoolWithASpaceOfItsOwnKeepsItsTenantsApart(t *testing.T) {
 	s := newServer(t)
 	s.connect("tidewater", "tidewater").must(tiedRoles, "GRANT app, worker TO gate", inSpace("pool", "gate"), inSpace("shop", "app"), inSpace("cafe", "worker"))
