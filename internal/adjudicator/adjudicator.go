@@ -180,12 +180,11 @@ type term struct {
 	announce, sweep      actor.Every
 
 	// These are reused from one transaction to the next.
-	request      Request
-	spare        []*txn
-	batch        []*txn
-	share        intent
-	release      release
-	spareFetches []*callFetch
+	request Request
+	spare   []*txn
+	batch   []*txn
+	share   intent
+	release release
 }
 
 // New returns an adjudicator, which waits for an epoch that names it.
@@ -447,7 +446,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	}
 	t.flushWide(now)
 	t.advanceAll()
-	t.fetchForCalls(now)
+	nextFetch := t.fetchForCalls(now)
 	nextPage := t.loadRows(now)
 	a.stores.Flush(now)
 	view := a.board.View.Load()
@@ -462,7 +461,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	if t.runPostponed() || len(t.runnable)+len(t.calls.due)+t.backlog.len() > 0 {
 		return 0
 	}
-	return min(t.nextEntry(now)-now, sweepEvery, nextPage)
+	return min(t.nextEntry(now)-now, sweepEvery, nextFetch, nextPage)
 }
 
 // nextEntry returns when the next log entry is due.

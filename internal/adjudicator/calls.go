@@ -47,8 +47,6 @@ type call struct {
 	// missedIn has where it missed keys the last time, for the first few tables.
 	missedIn  []recent.Partition
 	postponed postponement
-	// lacks has a bit for each listed key that it is to wait for, once it has missed.
-	lacks uint64
 	// listed are the keys that follow from its arguments, as in a keys.List. They last as long as its batch.
 	listed []keys.Key
 	hashes []uint64
@@ -77,8 +75,7 @@ type calling struct {
 	typed, flat, fused uint64
 	// schema is as in a Routine's Run.
 	schema uint64
-	// gathering is the fetch that the calls which miss will wait for, or nil.
-	gathering *callFetch
+	fetching
 	// rehearseAt is when the next call of any routine may be sent to the keepers.
 	rehearseAt time.Duration
 }
@@ -119,7 +116,7 @@ func (t *term) runCalls() (spent time.Duration) {
 	if len(t.calls.due) == 0 {
 		return 0
 	}
-	for rest := t.calls.due; len(rest) > 0; {
+	for rest := t.screen(t.calls.due); len(rest) > 0; {
 		count, weight := 0, 0
 		for ; count < len(rest) && !t.isFull(count, weight); count++ {
 			weight += rest[count].routine.weight
@@ -145,12 +142,10 @@ func (t *term) runBatch(batch []call) {
 	th := t.own
 	th.listed.Reset()
 	for i := range batch {
-		if c := &batch[i]; !c.skipListing() {
-			t.ranges.note(th.list(c), c.routine.weight)
-		}
+		t.ranges.note(th.list(&batch[i]), batch[i].routine.weight)
 	}
 	th.warm(&th.listed)
-	th.cold, t.calls.reading = false, t.board.Clock.Now()
+	t.calls.reading = t.board.Clock.Now()
 	for i := range batch {
 		if t.runCall(&batch[i]); !batch[i].routine.light {
 			t.calls.reading = t.board.Clock.Now()
@@ -209,8 +204,6 @@ type callOutcome uint8
 const (
 	callFinished callOutcome = iota
 	callMissed
-	// callLacks is callMissed for one that has not been run.
-	callLacks
 	callUnprepared
 	callPostponed
 	callGivenUp
@@ -226,15 +219,10 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	if allowed == 0 || r.costly && allowed < MaxWork {
 		return nil, callPostponed
 	}
-	if th.lacksListed(c) {
-		return nil, callLacks
-	}
 	result := th.runMetered(c, r, source, allowed)
 	switch {
 	case s.needsMore:
 	case s.Missed():
-		th.cold = true
-		th.noteLacking(c)
 		return nil, callMissed
 	case result == nil:
 	case result.Ending == OutOfWork && allowed < MaxWork:
@@ -282,7 +270,7 @@ func (t *term) divert(c *call, s *callSource, outcome callOutcome) {
 	case s.needsMore, len(s.missingScans) > 0 && c.fetches == maxCallFetches:
 		r.rests, r.nextRest = r.nextRest, min(2*r.nextRest+1, longestRest)
 		t.takeOrdinaryWay(c)
-	case outcome == callMissed, outcome == callLacks:
+	case outcome == callMissed:
 		t.awaitRows(c, s.missing, s.missingScans)
 	case outcome == callPostponed:
 		t.postponeCall(c, s.th.instance(r).meter.client)

@@ -1,21 +1,34 @@
 package adjudicator
 
 import (
-	"math/bits"
 	"time"
 
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/storage/store"
 )
 
-// Calls that miss rows wait for them together, in one fetch for each turn. A miss should cost this thread little more than
-// the row's place in the table. So the cache misses of a fetch's rows are taken together, and its memory
+// Calls that miss rows wait for them together. A miss should cost this thread little more than the row's place in the table.
+// So most are found before their calls are run (screen.go), the cache misses of a fetch's rows are taken together, and its memory
 // serves a later one. See journal/misses.md.
 
-// maxSpareFetches are more than are under way at once, unless the stores are slow. One of over maxSpareRows is not kept.
-const maxSpareFetches, maxSpareRows = 8, 4096
+const (
+	// maxSpareFetches are more than are under way at once, unless the stores are slow. One of over maxSpareRows is not kept.
+	maxSpareFetches, maxSpareRows = 8, 4096
+	// A fetch's messages cost as much as dozens of its rows, here and at the stores. So the next one gathers calls for gatherPerCall
+	// for each that the last had, up to half an entry's time. A lone call's is then over before its rows have come.
+	gatherPerCall, longestGather = 50 * time.Microsecond, entryEvery / 2
+)
+
+// fetching is a term's part in its calls' misses.
+type fetching struct {
+	// gathering is the fetch that the calls which miss will wait for, or nil. It leaves no sooner than fetchAt.
+	gathering *callFetch
+	fetchAt   time.Duration
+	// These are reused.
+	spareFetches []*callFetch
+	sieve        sieve
+}
 
 // callFetch is one read of keys and some scans, and the calls that wait for them all.
 type callFetch struct {
@@ -45,30 +58,21 @@ func (t *term) awaitRows(c *call, missing []keys.Key, scans []store.Scan) {
 	for _, q := range scans {
 		f.wantScan(q)
 	}
-	for lacks := c.lacks; lacks != 0; lacks &= lacks - 1 {
-		i := bits.TrailingZeros64(lacks)
-		f.want(c.listed[i], c.hashes[i])
+	var lacked uint64
+	for i, key := range c.listed {
+		if t.rows.Wants(key, c.hashes[i]) {
+			f.want(key, c.hashes[i])
+			lacked |= 1 << i
+		}
 	}
-}
-
-// awaitListed is awaitRows for the calls of a round that a thread has not run, since they lacked listed keys.
-func (t *term) awaitListed(calls []*call) {
-	const ahead = 4 // They lie in another processor's cache.
-	for i, c := range calls {
-		if i+2*ahead < len(calls) {
-			prefetch.Whole(calls[i+2*ahead])
-		}
-		if i+ahead < len(calls) {
-			prefetch.Slice(calls[i+ahead].listed)
-			prefetch.Slice(calls[i+ahead].hashes)
-		}
-		t.awaitRows(c, nil, nil)
+	if len(scans) == 0 && c.hasListed(missing) {
+		c.routine.screening.noteRunInVain(lacked)
 	}
 }
 
 func (t *term) gatheringFetch() *callFetch {
-	if last := len(t.spareFetches) - 1; t.calls.gathering == nil && last >= 0 {
-		t.calls.gathering, t.spareFetches = t.spareFetches[last], t.spareFetches[:last]
+	if last := len(t.calls.spareFetches) - 1; t.calls.gathering == nil && last >= 0 {
+		t.calls.gathering, t.calls.spareFetches = t.calls.spareFetches[last], t.calls.spareFetches[:last]
 	} else if t.calls.gathering == nil {
 		t.calls.gathering = &callFetch{wanted: map[uint64]struct{}{}}
 	}
@@ -77,53 +81,35 @@ func (t *term) gatheringFetch() *callFetch {
 
 // spareFetch keeps the memory of one that has ended, but for that of its keys, which a late message may still have.
 func (t *term) spareFetch(f *callFetch) {
-	if len(t.spareFetches) == maxSpareFetches || len(f.Rows)+len(f.calls) > maxSpareRows {
+	if len(t.calls.spareFetches) == maxSpareFetches || len(f.Rows)+len(f.calls) > maxSpareRows {
 		return
 	}
 	clear(f.Rows)
 	clear(f.calls)
 	clear(f.wanted)
-	t.spareFetches = append(t.spareFetches, &callFetch{Read: store.Read{Rows: f.Rows[:0]}, calls: f.calls[:0], wanted: f.wanted})
-}
-
-// lacksListed reports whether a call is known to miss without being run.
-func (th *thread) lacksListed(c *call) bool {
-	return th.cold && c.fetches == 0 && th.noteLacking(c)
-}
-
-// skipListing reports whether a call's listed keys have just been fetched. They are then in this processor's cache, and so are the others.
-func (c *call) skipListing() bool {
-	if c.lacks == 0 {
-		return false
-	}
-	c.listed, c.hashes, c.leads, c.lacks = nil, nil, nil, 0
-	return true
-}
-
-// noteLacking finds those of a call's listed keys that the table of rows lacks and would keep, and reports whether there are any.
-func (th *thread) noteLacking(c *call) bool {
-	c.lacks = 0
-	for i, key := range c.listed {
-		if th.t.rows.Wants(key, c.hashes[i]) {
-			c.lacks |= 1 << i
-		}
-	}
-	return c.lacks != 0
+	t.calls.spareFetches = append(t.calls.spareFetches, &callFetch{Read: store.Read{Rows: f.Rows[:0]}, calls: f.calls[:0], wanted: f.wanted})
 }
 
 func (f *callFetch) want(key keys.Key, hash uint64) {
-	if _, wanted := f.wanted[hash]; !wanted {
-		f.wanted[hash], f.Rows = struct{}{}, append(f.Rows, recent.Row{Key: f.keys.Copy(key)})
+	before := len(f.wanted)
+	if f.wanted[hash] = struct{}{}; len(f.wanted) > before {
+		f.Rows = append(f.Rows, recent.Row{Key: f.keys.Copy(key)})
 	}
 }
 
-// fetchForCalls reads from the stores all that the turn's calls have missed.
-func (t *term) fetchForCalls(now time.Duration) {
-	f := t.calls.gathering
-	if f == nil {
-		return
+// fetchForCalls reads from the stores all that calls have missed, if that is due. It returns how long it can go without being called again.
+func (t *term) fetchForCalls(now time.Duration) time.Duration {
+	if f := t.calls.gathering; f != nil {
+		if now < t.calls.fetchAt {
+			return t.calls.fetchAt - now
+		}
+		t.calls.gathering, t.calls.fetchAt = nil, now+min(time.Duration(len(f.calls))*gatherPerCall, longestGather)
+		t.startFetch(f, now)
 	}
-	t.calls.gathering = nil
+	return time.Second
+}
+
+func (t *term) startFetch(f *callFetch, now time.Duration) {
 	pending, failed, doubts := 1+len(f.scans), false, t.doubts
 	var scanned []*store.Read
 	start := func(read *store.Read) {

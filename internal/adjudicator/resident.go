@@ -33,6 +33,8 @@ func RowLimitsFor(bytes int) RowLimits { return RowLimits{bytes, pageRows, sampl
 type RowCounters struct {
 	// Hits counts the keys of which the table knew, and Misses those that had to be fetched.
 	Hits, Misses atomic.Uint64
+	// Screened counts the calls that have waited for rows without being run first.
+	Screened atomic.Uint64
 	// Scanned counts the rows that were read in the background, and Dropped the times that a whole table was given up.
 	Evicted, Scanned, Dropped atomic.Uint64
 	// Outlined counts the filters that were given the stores' outline of their tables.
@@ -211,7 +213,8 @@ func (t *term) keepFetched(rows []recent.Row, at clock.Timestamp) {
 	}
 	r.Advance(t.last)
 	r.readAt = max(r.readAt, at)
-	for some := range slices.Chunk(rows, fetchedAtOnce) {
+	// The table itself has all that was written above its horizon, so the history need seldom catch up.
+	for some := range slices.Chunk(r.FillAll(rows, at), fetchedAtOnce) {
 		var room [fetchedAtOnce]uint64
 		hashes := room[:len(some)]
 		for i := range some {
@@ -220,9 +223,7 @@ func (t *term) keepFetched(rows []recent.Row, at clock.Timestamp) {
 		t.history.Warm(hashes, at)
 		r.Warm(hashes)
 		for i, row := range some {
-			if at >= r.Horizon() && t.history.IsTrailing() {
-				r.Fill(row.Key, row.Value, at) // The table itself has all that was written since, so the history need not catch up.
-			} else if newer, written := t.history.Newer(row.Key, hashes[i], at); written {
+			if newer, written := t.history.Newer(row.Key, hashes[i], at); written {
 				r.FillNewest(row.Key, newer.Value, newer.Version)
 			} else if t.history.CoversKey(row.Key, at) {
 				r.FillNewest(row.Key, row.Value, at)

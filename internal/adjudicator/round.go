@@ -87,13 +87,13 @@ func (t *term) runRound(calls []call, weight, threads int) (spent time.Duration)
 
 	// Each thread runs the calls of its range, and then helps with those of others. It puts a few at a time in the order (thread.go).
 	t.together(threads, 0, (*thread).step)
-	commits, left, lacking := r.order.Commits(), []func(){}, 0
+	commits, left := r.order.Commits(), []func(){}
 	t.require(t.frozen() == before, errNotFrozen)
 	for _, th := range crew {
-		left, lacking, spent = append(left, th.left...), lacking+len(th.lacking), max(spent, th.spent)
+		left, spent = append(left, th.left...), max(spent, th.spent)
 		th.endRound()
 	}
-	t.require(len(commits)+len(left)+lacking == len(calls), errCallAstray)
+	t.require(len(commits)+len(left) == len(calls), errCallAstray)
 
 	// The table of rows, its filters, the history and the log each take the commits, side by side.
 	t.last = r.order.Last()
@@ -104,10 +104,6 @@ func (t *term) runRound(calls []call, weight, threads int) (spent time.Duration)
 	t.Counters.InRounds.Add(uint64(len(commits)))
 
 	r.calls = nil
-	for _, th := range crew {
-		t.awaitListed(th.lacking)
-		th.lacking = th.lacking[:0]
-	}
 	for _, goOn := range left {
 		goOn()
 	}

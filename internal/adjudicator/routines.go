@@ -30,7 +30,8 @@ type routine struct {
 	// rests counts the calls that are to take the ordinary way untried. nextRest is how many follow the next run that needs more than keys.
 	rests, nextRest int
 	// waiting are the calls that have been set aside while it is being prepared.
-	waiting []call
+	waiting   []call
+	screening screening
 	// rehearseAt is when the keepers are due another of its calls.
 	rehearseAt time.Duration
 }

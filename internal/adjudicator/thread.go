@@ -36,8 +36,6 @@ type thread struct {
 	hits   uint64
 	sample sample
 	cursor rowtable.Cursor
-	// cold says that a call of its batch has missed. The others' listed keys are then looked up first, which costs less than a run in vain.
-	cold bool
 
 	// These are reused from one attempt, or batch, to the next.
 	listed     keys.List
@@ -67,12 +65,10 @@ type share struct {
 	spent time.Duration
 	// The core calls deferred while the term is still as the threads saw it, and left once that has the round's commits.
 	deferred, left []func()
-	// lacking are left to the core too, which has them wait for rows.
-	lacking []*call
 }
 
 func (th *thread) beginRound() {
-	th.inRound, th.cold, th.sums = true, false, poison.Reuse(th.sums)
+	th.inRound, th.sums = true, poison.Reuse(th.sums)
 	th.listed.Reset()
 	th.overlay.view.Reset(&th.t.round.order)
 }
@@ -189,8 +185,6 @@ func (th *thread) attempt(number int32) {
 	s := th.callSource.begin(th, c)
 	result, outcome := th.tryCall(c, th.overlay.begin(s))
 	switch {
-	case outcome == callLacks:
-		th.lacking = append(th.lacking, c)
 	case outcome != callFinished:
 		th.callSource = new(callSource) // The old one has what the call missed.
 		th.left = append(th.left, func() { t.divert(c, s, outcome) })

@@ -7,7 +7,9 @@ const awayInALab = "--faults adjudicator-away --load 0"
 var (
 	fetchedRowOutlivesACut = []edit{
 		{"adjudicator/resident.go", "r.FillNewest(row.Key, row.Value, at)", "r.FillNewest(row.Key, row.Value, t.last)"},
-		{"adjudicator/rowtable/table.go", "t.filledAt = max(t.filledAt, row.Version)", ""},
+		{"adjudicator/resident.go", "	r.readAt = max(r.readAt, at)\n", "	if r.readAt = max(r.readAt, at); at >= r.Horizon() { rows = r.FillAll(rows, t.last) }\n"},
+		{"adjudicator/rowtable/fill.go", "t.filledAt = max(t.filledAt, row.Version)", ""},
+		{"adjudicator/rowtable/fill.go", "t.filledAt = max(t.filledAt, at)", ""},
 	}
 	// noAssertions leaves a bug of the table of rows to be found by the data that it loses.
 	noAssertions = []edit{
@@ -46,7 +48,8 @@ func init() {
 			{"adjudicator/conflict/trail.go", "h.trail.asked = true\n\t\th.catchUp()", "h.trail.asked = true\n\t\th.takeBack()"},
 		}},
 		{name: "trailing-history-fills-below-the-horizon", edits: []edit{
-			{"adjudicator/resident.go", "at >= r.Horizon() && t.history.IsTrailing() {\n\t\t\t\tr.Fill(", "t.history.IsTrailing() {\n\t\t\t\tr.FillNewest("},
+			{"adjudicator/rowtable/fill.go", "for len(rows) > 0 && at >= t.horizon {", "for len(rows) > 0 {"},
+			{"adjudicator/rowtable/fill.go", "if at < t.horizon {", "if false {"},
 		}},
 		{name: "fetched-row-ignores-later-writes", edits: []edit{
 			{"adjudicator/resident.go", "r.FillNewest(row.Key, newer.Value, newer.Version)", "r.FillNewest(row.Key, row.Value, newer.Version)"},

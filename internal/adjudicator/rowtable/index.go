@@ -42,8 +42,8 @@ type index struct {
 	count, limit, bytes int
 	// lastBytes is the size of the last level. The index needs half as much again as it moves there.
 	lastBytes int
-	// prepared is the highest level whose pages have been asked for.
-	prepared int
+	// prepared is the highest level whose pages have been asked for. The next one's are when count reaches prepareAt.
+	prepared, prepareAt int
 }
 
 type part struct {
@@ -66,6 +66,7 @@ func newIndex(m *memory, bytes int) index {
 	each = min(each, max(each/leastParts, leastPartBytes), partBytes)
 	bytes -= bytes % each
 	x := index{memory: m, parts: make([]part, bytes/each), limit: nearlyFull(bytes/slotBytes) - 1, lastBytes: bytes, prepared: firstLevel}
+	x.prepareAt = nearlyFull(len(x.parts) << firstLevel)
 	for i := range x.parts {
 		x.parts[i].slots = noSlots
 	}
@@ -127,10 +128,12 @@ func (p *part) search(tag uint64, wanted slot) uint64 {
 	}
 }
 
+func (p *part) isFull() bool { return 4*(p.count+1) > 3*len(p.slots) }
+
 // makeRoom comes before add. It reports false if the system has no memory to give.
 func (x *index) makeRoom(hash uint64) bool {
 	p := x.part(hash)
-	if 4*(p.count+1) <= 3*len(p.slots) {
+	if !p.isFull() {
 		return true
 	}
 	n, old := max(bits.Len(uint(len(p.slots))), firstLevel), p.slots
@@ -154,13 +157,37 @@ func (x *index) makeRoom(hash uint64) bool {
 
 func (x *index) add(hash uint64, place int) {
 	p := x.part(hash)
-	p.slots[p.search(tagOf(hash), 0)] = slotOf(hash, place)
-	p.count++
-	if x.count++; x.count == nearlyFull(len(x.parts)<<x.prepared) {
-		x.prepared++
-		if next := x.level(x.prepared); next != nil {
-			prepare(x.memory, next, 0, math.MaxInt)
+	x.put(p, &p.slots[p.search(tagOf(hash), 0)], slotOf(hash, place))
+}
+
+// vacancy returns the slot that add would fill, or nil if the part has to grow first, or if some record may have the hash.
+func (p *part) vacancy(hash uint64) *slot {
+	slots, tag := p.slots, tagOf(hash)
+	if p.isFull() {
+		return nil
+	}
+	for i, mask := tag, uint64(len(slots)-1); ; i++ {
+		if s := &slots[i&mask]; *s == 0 {
+			return s
+		} else if s.tag() == tag {
+			return nil
 		}
+	}
+}
+
+func (x *index) put(p *part, free *slot, s slot) {
+	*free = s
+	p.count++
+	if x.count++; x.count == x.prepareAt {
+		x.prepareNext()
+	}
+}
+
+func (x *index) prepareNext() {
+	x.prepared++
+	x.prepareAt = nearlyFull(len(x.parts) << x.prepared)
+	if next := x.level(x.prepared); next != nil {
+		prepare(x.memory, next, 0, math.MaxInt)
 	}
 }
 

@@ -120,6 +120,15 @@ func TestTableNeverContradictsTheDatabase(t *testing.T) {
 			switch n := random.IntN(120); {
 			case n < 40:
 				m.commit(w)
+			case n < 45:
+				at, rows := m.lately(random, lag), make([]recent.Row, random.IntN(8))
+				for i := range rows {
+					rows[i].Key = anyKey()
+					rows[i].Value = m.snapshots[at][string(rows[i].Key)]
+				}
+				if left := m.FillAll(rows, at); len(left) > 0 && at >= m.Horizon() {
+					t.Fatalf("%d rows are left above the horizon", len(left))
+				}
 			case n < 55:
 				at := m.lately(random, lag)
 				m.Fill(key, m.snapshots[at][string(key)], at)

@@ -89,11 +89,18 @@ func (s *segments) claim(id queueID, size int) int {
 		number := s.free[len(s.free)-1]
 		s.free, s.all[number], q.numbers = s.free[:len(s.free)-1], segment{queue: id}, append(q.numbers, number)
 	}
+	place := s.extend(id, size)
+	prefetch.Ahead(s.arena, place)
+	return place
+}
+
+// extend is claim for a record that fits.
+func (s *segments) extend(id queueID, size int) int {
+	q := &s.queues[id]
 	number := q.numbers[len(q.numbers)-1]
 	place := number*s.segmentBytes + int(s.all[number].filled)
 	s.all[number].filled += int32(size)
 	q.live += size
-	prefetch.Ahead(s.arena, place)
 	return place
 }
 
@@ -110,9 +117,11 @@ func (s *segments) sparse(id queueID) bool {
 
 // HasRoom reports whether the table can take more rows, and evict none for them now or soon.
 func (t *Table) HasRoom() bool {
-	forWritten := min(t.index.limit/8, maxWrittenBytes/headerLen)
-	return t.unused() > t.writtenShare-len(t.queues[written].numbers) && t.index.count < t.index.limit-forWritten
+	return t.unused() > t.writtenShare-len(t.queues[written].numbers) && t.index.count < t.index.limit-t.keptForWritten()
 }
+
+// keptForWritten returns how many of the index's slots are.
+func (t *Table) keptForWritten() int { return min(t.index.limit/8, maxWrittenBytes/headerLen) }
 
 // makeRoom evicts until a record can be added to a queue. The longer that takes, the more uses a record needs to stay,
 // so a table in which every row is in use does not keep its caller waiting.

@@ -344,49 +344,6 @@ func (t *Table) remove(hash uint64, place int) {
 	t.vacate(place)
 }
 
-// Fill offers the table what a key had at a timestamp, because somebody wants it. The table takes that only
-// if it can tell that the key has not been written since.
-func (t *Table) Fill(key keys.Key, value []byte, at clock.Timestamp) {
-	if at >= t.horizon {
-		t.FillNewest(key, value, at)
-	}
-}
-
-// FillNewest is Fill for a caller who knows that the key has not been written since.
-func (t *Table) FillNewest(key keys.Key, value []byte, at clock.Timestamp) {
-	to := used
-	if value == nil {
-		to = written // Most keys that are found absent are about to be inserted.
-	}
-	t.fill(to, key.Hash(), recent.Row{Key: key, Version: at, Value: value})
-}
-
-// Preload is Fill for rows that nobody wants yet. It evicts nothing, and reports whether there is room for more.
-func (t *Table) Preload(rows []recent.Row, at clock.Timestamp) bool {
-	for ; len(rows) > 0; rows = rows[min(warmAtOnce, len(rows)):] {
-		var room [warmAtOnce]uint64
-		hashes := room[:min(warmAtOnce, len(rows))]
-		for i := range hashes {
-			hashes[i] = rows[i].Key.Hash()
-			t.index.prefetch(hashes[i]) // Few of them have a record.
-		}
-		for i := 0; i < len(hashes) && at >= t.horizon && t.HasRoom(); i++ {
-			t.fill(spare, hashes[i], recent.Row{Key: rows[i].Key, Version: at, Value: rows[i].Value})
-		}
-	}
-	return t.HasRoom()
-}
-
-func (t *Table) fill(to queueID, hash uint64, row recent.Row) {
-	if row.Version > t.through {
-		return
-	}
-	if r, _ := t.findToChange(row.Key, hash); r == nil {
-		t.filledAt = max(t.filledAt, row.Version)
-		t.insert(to, hash, row, 0)
-	}
-}
-
 // Rewind takes the table back to an earlier timestamp, given the keys that were written above it. It reports false if
 // the table was begun or filled above that timestamp. It cannot find what came that way, and must then be dropped.
 func (t *Table) Rewind(to clock.Timestamp, void iter.Seq[keys.Key]) bool {

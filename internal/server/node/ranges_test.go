@@ -40,6 +40,8 @@ type site struct {
 	disk *actortest.Env
 	// rate is how many transactions make a simulated second.
 	rate int
+	// rowBytes, if not 0, bounds the table of rows.
+	rowBytes int
 	// send has a caller make one, and audit checks the tables as it sees them.
 	send  func(*appCaller)
 	audit func(*appCaller)
@@ -222,7 +224,7 @@ func (s *site) start(t testing.TB, ranges int, calls bool) *loopback {
 	d := &decider{bench: newBench(t, r.epoch.Logs[0].Adjudicator(), r.epoch)}
 	d.board.Clock.Set(r.epoch.Start.Add(snapshotLag))
 	d.Adjudicator = adjudicator.New(d, d.board, r.reruns(t))
-	d.Threads, d.RowLimits = threads.threads(ranges), adjudicator.RowLimitsFor(1<<30)
+	d.Threads, d.RowLimits = threads.threads(ranges), adjudicator.RowLimitsFor(cmp.Or(s.rowBytes, 1<<30))
 	d.Threads.Always = true
 	d.Handle(d.board.Self, r.epoch)
 

@@ -99,13 +99,13 @@ func (p *Page) Unpack(rows []recent.Row) ([]recent.Row, bool) {
 	if len(p.Rows) != 1 {
 		return rows, false
 	}
-	in := wire.Decoder(p.Rows[0].Value)
-	for in.More() {
-		rows = append(rows, recent.Row{})
-		row := &rows[len(rows)-1]
-		row.Key.Fields(&in)
-		wire.Bytes(&in, &row.Value)
-		in.Require(row.Value != nil)
+	for data, at := p.Rows[0].Value, 0; at < len(data); {
+		var key, value []byte
+		key, at = wire.BytesAt(data, at)
+		if value, at = wire.BytesAt(data, at); value == nil || len(key) < keys.HeaderLen {
+			return rows, false
+		}
+		rows = append(rows, recent.Row{Key: key, Value: value})
 	}
-	return rows, in.Err() == nil
+	return rows, true
 }
