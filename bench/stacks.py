@@ -40,7 +40,8 @@ def read_stacks(folder, pids):
     script = subprocess.run(['perf', 'script', '--no-inline', '--pid', pids, '-F', 'pid,ip,sym', '-i', folder + '/samples'], capture_output=True, text=True).stdout
     nodes = {pid: collections.Counter() for pid in pids.split(',')}
     for pid, *frames in (sample.strip().splitlines() for sample in script.split('\n\n') if sample.strip()):
-        nodes[pid.split()[0]][';'.join(frame.split(None, 1)[-1] for frame in reversed(frames))] += 1
+        if pid.split()[0] in nodes:  # perf lets some samples of other processes through.
+            nodes[pid.split()[0]][';'.join(frame.split(None, 1)[-1] for frame in reversed(frames))] += 1
     return list(nodes.values())
 
 

@@ -228,3 +228,8 @@ The picture is the same: the adjudicator's machine was 16% idle, and the others 
 
 The second row was our own wrong guess. Spinning threads had looked like waste on four cores, so flat calls were kept out of stretches everywhere. Single runs on a slower host then gave 100,500 a second, 101,500 with no window, 100,300 with no redo file, and 149,600 with the threads forced.
 The deciding thread was 99% busy. The host of the last two rows grew calmer from run to run, which favours the later of each pair. [Shorter runs on a calmer host](fixed-rounds.md#one-millisecond-or-two) were all held.
+
+## With fused programs, and all but deciding off the thread
+
+The fixes after 0.3.0 made a fare dearer, and [the unreleased speed work](the-base.md) has now been carried over. On 32 cores the deciding thread always finds a free core, and has others to help it.
+So one machine cannot answer this: do nine machines of four cores hold peak with 60 million cards for five minutes, and if not, what is full?
