@@ -141,6 +141,7 @@ type term struct {
 	budget        budget
 	wide          wideWindow
 	answerKeys    answerKeys
+	readers       readers
 	intents       intentTable
 	// runnable are the intents to advance, in order.
 	runnable []*intent
@@ -467,7 +468,7 @@ func (a *Adjudicator) Flush() time.Duration {
 // nextEntry returns when the next log entry is due.
 func (t *term) nextEntry(now time.Duration) time.Duration {
 	switch {
-	case len(commitlog.Entry(t.entry.Buffer()).Commits()) > 0:
+	case len(commitlog.Entry(t.entry.Buffer()).Commits()) > 0, t.readers.waiting:
 		return t.appended + entryEvery
 	case now < t.activeTill:
 		return t.appended + min(entryEvery*time.Duration(len(t.peers)-1), slowestClose)
@@ -503,6 +504,7 @@ func (t *term) closeEntry(closed clock.Timestamp, now time.Duration) {
 		return
 	}
 	t.env.Post(actor.CommitLog, &commitlog.Append{Name: commitlog.Name{Epoch: t.number, Log: t.log}, Entry: entry})
+	t.sendAnswers(closed)
 	size := len(entry.Commits())
 	t.entry = wire.Encoder(commitlog.NewEntry(min(size+size/4, entryBytes)))
 	if size > 0 && t.announce.Due(now, stampedEvery) {

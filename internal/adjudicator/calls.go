@@ -213,7 +213,7 @@ const (
 func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	s, r := th.callSource, th.instance(c.routine)
 	allowed := th.allowedWork(job{call: c}, &r.meter)
-	if r.broken {
+	if r.broken || c.routine.onlyReads && !th.t.answersReads() {
 		return nil, callGivenUp
 	}
 	if allowed == 0 || r.costly && allowed < MaxWork {
@@ -299,7 +299,7 @@ func (t *term) mustYield(client reservation.Client, writes []keys.Write, locked 
 
 // commit returns that of a result, which has yet to be stamped.
 func (c *call) commit(result *Result) commitlog.Commit {
-	return commitlog.Commit{Origin: c.gateway.Peer().Boot, Request: c.ID, Reruns: 1, Answer: result.Answer, Writes: result.Writes}
+	return commitlog.Commit{Origin: c.gateway.Peer().Boot, Request: c.request(), Reruns: 1, Answer: result.Answer, Writes: result.Writes}
 }
 
 func (t *term) commitCall(c *call, result *Result, floor clock.Timestamp) {
@@ -319,6 +319,10 @@ func (t *term) sampleCall(c *call, writes []keys.Write) {
 // takeOrdinaryWay makes a call a request that has read nothing so far, and is to be run again.
 func (t *term) takeOrdinaryWay(c *call) {
 	t.Counters.OrdinaryCalls.Add(1)
+	if c.routine.onlyReads && t.answersReads() {
+		t.leaveRead(c)
+		return
+	}
 	program := t.calls.routines.program(t.own.instance(c.routine), c.Arguments)
 	if program == nil {
 		t.sendBack(c)

@@ -428,10 +428,14 @@ func (t *term) label(c *commitlog.Commit) {
 	c.Wrote, c.OnlyName = summarize(c.Writes)
 }
 
-// logCommit returns the commit's encoding.
+// logCommit returns the commit's encoding, or nil for a read.
 func (t *term) logCommit(c *commitlog.Commit, locked []lock.Lock) (encoded []byte) {
 	if err := t.logged.Add(c); err != nil {
 		t.stopLogging(err)
+	}
+	if isRead(c) {
+		t.holdAnswer(c)
+		return nil
 	}
 	start := len(t.entry.Buffer())
 	t.answerKeys.encrypt(c)

@@ -39,6 +39,7 @@ const (
 	callRecord
 	valveRecord
 	answerKeyRecord
+	answersRecord
 )
 
 func write(s *transport.Stream, kind record, v wire.Value) {
@@ -128,8 +129,8 @@ type SpanRead struct {
 // Submit writes a request to the stream to its coordinator.
 func Submit(s *transport.Stream, r *Request) { write(s, requestRecord, r) }
 
-// ReadReplies calls one of four functions for each reply in what a gateway has received.
-func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal), onValve func(Valve)) {
+// ReadReplies calls one of five functions for each reply in what a gateway has received.
+func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal), onValve func(Valve), onAnswers func(*Answers)) {
 	for c := format.Decoder(data); c.More(); {
 		var kind record
 		switch wire.Int(&c, &kind); kind {
@@ -152,6 +153,11 @@ func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLo
 			var m Valve
 			if m.Fields(&c); c.Err() == nil {
 				onValve(m)
+			}
+		case answersRecord:
+			var m Answers
+			if m.Fields(&c); c.Err() == nil {
+				onAnswers(&m)
 			}
 		default:
 			c.Require(false)

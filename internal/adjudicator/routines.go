@@ -19,6 +19,8 @@ type routine struct {
 	template []byte
 	// class is as in a Request.
 	class uint16
+	// onlyReads is as in a Reader.
+	onlyReads bool
 	// instances has each thread's, or nil.
 	instances []*instance
 	// preparing says that slow work is being done for it on another goroutine. Meanwhile only its Program is called.
@@ -152,6 +154,8 @@ func (t *term) openRoutine(template []byte) *routine {
 	r := &routine{template: bytes.Clone(template), class: uint16(keys.Key(template).Hash()), instances: make([]*instance, len(t.threads)), weight: roundWeight / maxBatch}
 	if t.own.instance(r).broken {
 		r = nil
+	} else {
+		r.onlyReads = onlyReads(t.own.instance(r).Routine)
 	}
 	s.byTemplate[string(template)] = r
 	return r

@@ -14,7 +14,7 @@ import (
 
 // Run keeps a goroutine waiting for each transaction. One goroutine can instead start the calls of many sessions, and take
 // their answers, without ever waiting. It does only what nearly every one needs.
-// Whatever else comes of one is left to a Run that Resumes it, on the session's own goroutine.
+// Whatever else comes of one is left to a Run or a Begin that Resumes it, on the session's own goroutine.
 
 // Batch carries such calls to the core and back. It belongs to one goroutine.
 type Batch interface {
@@ -45,12 +45,14 @@ type Call struct {
 type Caller interface {
 	// Template returns that of the last Run, if the node keeps one.
 	Template() *Template
+	// NoteRead follows a ReadOnly transaction that was Simple. It returns the Template for others like it, or nil if those are no calls.
+	NoteRead(template, answer []byte) *Template
 	// PrefetchCall asks the processor for the memory that a call is about to need.
 	PrefetchCall()
-	// StartCall begins a transaction, if it is to be a call.
+	// StartCall begins a transaction, if it is to be a call. One of a Template from NoteRead is resumed by Begin.
 	// If it has started, Call.Done follows. Otherwise it has left no trace, and is for an ordinary Run.
 	StartCall(Batch, *Call) (started bool)
-	// CallAnswer returns the answer of a call that is done. It reports false if the log has brought none.
+	// CallAnswer returns the answer of a call that is done. It reports false if none has come.
 	CallAnswer() (answer []byte, ok bool)
 	// CallRefused reports whether a call that is done has ended with ErrRefused.
 	CallRefused() bool
@@ -191,14 +193,14 @@ func (s *session) StartCall(in Batch, c *Call) (started bool) {
 		s.toAttempt = t
 		return false
 	}
-	if !g.mayCall(t, now) {
+	if !g.mayCall(t, len(c.Arguments), now) {
 		return false
 	}
 	s.template, s.arrived, s.batched = t, now, batchedCall{batch: b, session: s, done: c.Done}
 	s.programBuffer = append(BeginArguments(poison.Reuse(s.programBuffer), ""), c.Arguments...)
 	call := s.submitting
 	call.record = record{
-		template: t.wire, arguments: s.programBuffer, size: len(s.programBuffer),
+		template: t.wire, arguments: s.programBuffer, onlyReads: t.onlyReads, size: len(s.programBuffer),
 		parker: &s.batched, deadline: now + waitTimeout, due: now + waitTimeout,
 		lockedCommit: lockedCommit{ctx: c.Context, lockDeadline: now + lockLimit(c.LockTimeout, 0)},
 	}
@@ -232,7 +234,7 @@ func (s *session) CallRefused() bool {
 
 // CallAnswer implements Caller.
 func (s *session) CallAnswer() ([]byte, bool) {
-	if !s.batched.submitted() || s.submitting.commit == nil {
+	if !s.batched.submitted() || s.submitting.commit == nil || s.submitting.isLeftRead() {
 		return nil, false
 	}
 	return s.submitting.commit.Answer, true

@@ -31,7 +31,7 @@ func (c *caller) Post(_ actor.Part, event any) { c.g.Handle(cluster.Process{}, e
 
 func newCaller(t *testing.T) *caller {
 	self := cluster.Process{Node: "east-1"}
-	epoch := &cluster.Epoch{Number: 1, Format: wire.Format11, Logs: []cluster.Log{{Buckets: keys.All, Voters: []cluster.Process{self}}}}
+	epoch := &cluster.Epoch{Number: 1, Format: wire.Format12, Logs: []cluster.Log{{Buckets: keys.All, Voters: []cluster.Process{self}}}}
 	board := cluster.NewBoard(self, clock.System())
 	board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{{Process: self, Status: &cluster.Status{}}}})
 	board.Store.Store(&cluster.StoreStatus{Frontier: board.Clock.Now().Add(MaxAge)})
@@ -41,7 +41,7 @@ func newCaller(t *testing.T) *caller {
 	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
 	c.g.receiveValve(adjudicator.Warm)
 	c.batch = c.g.NewBatch(func() {})
-	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), maxTemplateMemory, c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
+	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), false, maxTemplateMemory, c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
 	for range trustedAt {
 		c.call.Template.noteAttempt(false, true, c.Now())
 	}

@@ -130,14 +130,9 @@ func (g *Gateway) receiveFloor(m *adjudicator.Floor) {
 
 // completeRounds ends the last round whose answer the frontier has reached, and with it all earlier ones.
 func (g *Gateway) completeRounds(frontier clock.Timestamp) {
-	// Control posts a view before it tells the frontier of an epoch, so this one has any cut below frontier.
-	epoch := g.board.View.Load().Epoch
 	for i, r := range slices.Backward(g.rounds) {
-		if r.floor == 0 || r.floor > frontier {
+		if r.floor == 0 || r.floor > frontier || !g.isWithin(r.epoch, r.floor) {
 			continue
-		}
-		if cut, known := epoch.CutOf(r.epoch); !known || r.floor > cut {
-			continue // The answer came from an adjudicator that had already been replaced.
 		}
 		for _, earlier := range g.rounds[:i+1] {
 			g.answered = append(g.answered, earlier.calls...)
@@ -147,6 +142,13 @@ func (g *Gateway) completeRounds(frontier clock.Timestamp) {
 		g.rounds = slices.Delete(g.rounds, 0, i+1)
 		return
 	}
+}
+
+// isWithin reports whether a timestamp that the frontier has reached is one of an epoch. If not, it came from an adjudicator that had already been replaced.
+func (g *Gateway) isWithin(epoch cluster.EpochNumber, at clock.Timestamp) bool {
+	// Control posts a view before it tells the frontier of an epoch, so this one has any cut below the frontier.
+	cut, known := g.board.View.Load().Epoch.CutOf(epoch)
+	return known && at <= cut
 }
 
 func (g *Gateway) expireAwaits(view *cluster.View, now time.Duration) {

@@ -109,10 +109,10 @@ type Gateway struct {
 	shortage atomic.Pointer[diskShortage]
 	// valve is the adjudicator.Valve that was told last, or that is assumed.
 	valve atomic.Uint32
-	// allowance is for heavy calls, and bringing for the rows that requests bring along.
-	allowance, bringing allowance
-	templates           templates
-	lastStage           atomic.Uint64
+	// allowance is for heavy calls, reading for reads, and bringing for the rows that requests bring along.
+	allowance, reading, bringing allowance
+	templates                    templates
+	lastStage                    atomic.Uint64
 	ledger
 	loans loans
 	// summaries counts the scans that the stores are reducing, which share the ScanSlots that a store is taken to have.
@@ -354,6 +354,7 @@ func (g *Gateway) enter(epoch *cluster.Epoch) {
 		g.carryOver(former)
 		g.voidEarlier()
 		g.askAgain()
+		g.early.Replay(g)
 	}
 }
 

@@ -39,10 +39,10 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	s.onlyCalled = false
 	s.open.Rollback()
 	s.takePlace(!opts.ReadOnly)
-	if s.ctx = ctx; !opts.Continues {
+	if s.ctx = ctx; !opts.Continues && !opts.Resumes {
 		s.startWatch()
 	}
-	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0
+	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0 || opts.Resumes && s.resumeRead()
 	if at, ok := s.g.recent(opts.MaxStaleness); ok {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
@@ -95,7 +95,7 @@ func (t *interactive) Commit() error {
 	if err := t.mayCommit(); err != nil {
 		return err
 	}
-	summary := Summary{Start: t.at, Attempts: t.place.tries + 1}
+	summary := Summary{Start: t.at, Attempts: t.place.tries + 1, Simple: t.noteSimpleRead()}
 	o := t.decide(t.prepare(), t.giveUp)
 	if o.commit != nil && o.commit.Wrote {
 		summary.Commit, summary.OnlyName = o.commit.Timestamp, o.commit.OnlyName

@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/txn/admission"
 )
 
-// A one-message transaction that may write is either attempted at its gateway, or sent to the adjudicator as a call. That goes by its template:
+// A one-message transaction is either attempted at its gateway, or sent to the adjudicator as a call. That goes by its template:
 //
 //   - A simple one, which gets a few rows by their keys, is a call. That spares the cluster its reads, its session and its large request.
 //   - Any other is a call once most of its attempts conflict, since those are wasted. One in every probePeriod is still attempted
@@ -20,8 +20,6 @@ import (
 //
 // The adjudicator does not grow with the cluster, so calls that it need not run have an allowance (allowance.go). Nothing here
 // goes by a queue. This only schedules: either way gives the same answers. See journal/every-call.md.
-//
-// A read is never a call, since a call's answer comes through the log. See journal/answers.md.
 
 const (
 	probePeriod = 200 * time.Millisecond
@@ -59,6 +57,8 @@ const (
 type Template struct {
 	wire  *adjudicator.Template
 	class admission.ClassID
+	// onlyReads says that its transactions are those of Begin, which the adjudicator must not let write.
+	onlyReads bool
 
 	// Either of these makes its transactions calls. placed goes by score, and simple by trust.
 	placed, simple atomic.Bool
@@ -69,7 +69,7 @@ type Template struct {
 	extraWeight, reruns atomic.Int64
 	// rows and steps are those of the last attempt, and stand for a call's in admission control.
 	rows, steps atomic.Int64
-	// logged is how many bytes it wrote.
+	// logged is how many bytes it wrote, or for a read those of its answer.
 	logged atomic.Int64
 
 	mu           sync.Mutex
@@ -158,23 +158,26 @@ type templates struct {
 	memory int
 }
 
-type templateKey struct{ role, bytes string }
+type templateKey struct {
+	role, bytes string
+	onlyReads   bool
+}
 
-func (ts *templates) find(role string, bytes []byte) *Template {
+func (ts *templates) find(role string, bytes []byte, onlyReads bool) *Template {
 	ts.mu.RLock()
 	defer ts.mu.RUnlock()
-	return ts.byKey[templateKey{role, string(bytes)}]
+	return ts.byKey[templateKey{role, string(bytes), onlyReads}]
 }
 
 // add returns the template, or nil if all together have reached the limit.
-func (ts *templates) add(class admission.ClassID, bytes []byte, limit int, now time.Duration) *Template {
+func (ts *templates) add(class admission.ClassID, bytes []byte, onlyReads bool, limit int, now time.Duration) *Template {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	key := templateKey{class.Role, string(bytes)}
+	key := templateKey{class.Role, string(bytes), onlyReads}
 	if t := ts.byKey[key]; t != nil || ts.memory >= limit {
 		return t
 	}
-	t := &Template{wire: NewTemplate(class.Role, bytes), class: class}
+	t := &Template{wire: NewTemplate(class.Role, onlyReads, bytes), class: class, onlyReads: onlyReads}
 	t.attemptedAt.Store(int64(now))
 	ts.byKey[key] = t
 	ts.memory += len(bytes) + templateCharge
@@ -204,11 +207,11 @@ func (r *runner) callable() bool {
 }
 
 func (r *runner) addTemplate(limit int) {
-	r.template = r.g.templates.add(r.class(), r.program[:r.opts.TemplateBytes], limit, r.g.env.Now())
+	r.template = r.g.templates.add(r.class(), r.program[:r.opts.TemplateBytes], false, limit, r.g.env.Now())
 }
 
 func (r *runner) findTemplate() *Template {
-	return r.g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes])
+	return r.g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes], false)
 }
 
 // choosePlacement comes before the transaction's first attempt.

@@ -56,7 +56,7 @@ func TestSimpleTemplateIsLookedAtAgainBeforeItIsForgotten(t *testing.T) {
 // calledIn returns how many of a template's transactions are calls, if they come every 2 µs for a second.
 func (c *caller) calledIn(t *Template) (calls int) {
 	for range 500_000 {
-		if c.Time += 2 * time.Microsecond; c.g.mayCall(t, c.Time) {
+		if c.Time += 2 * time.Microsecond; c.g.mayCall(t, 0, c.Time) {
 			calls++
 		}
 	}
@@ -66,19 +66,23 @@ func (c *caller) calledIn(t *Template) (calls int) {
 func TestOnlyWhatAGatewayCanSpareTheAdjudicatorIsBounded(t *testing.T) {
 	const all, steps = 500_000, 32
 	allowed := func(work time.Duration) int { return int(allowedPerSecond / (callWork + work)) }
+	reads := func(work time.Duration) int { return int((readsPerSecond + allowedAtOnce) / work) }
 	for name, test := range map[string]struct {
-		valve  adjudicator.Valve
-		reruns bool
-		cost   cost
-		want   int
+		valve             adjudicator.Valve
+		onlyReads, reruns bool
+		cost              cost
+		want              int
 	}{
 		"light write":               {valve: adjudicator.Warm, cost: cost{rows: 30, steps: steps}, want: all},
 		"light write, cold":         {valve: adjudicator.Cold, cost: cost{rows: lightRows, steps: steps}, want: all},
 		"write of many rows, cold":  {valve: adjudicator.Cold, cost: cost{rows: 30, steps: steps}, want: allowed(steps*StepWork + 30*(rowWork+missWork))},
 		"heavy write":               {valve: adjudicator.Warm, cost: cost{steps: 1000}, want: allowed(1000 * StepWork)},
 		"heavy write that is rerun": {valve: adjudicator.Cold, reruns: true, cost: cost{steps: 1000}, want: all},
+		"read":                      {valve: adjudicator.Warm, onlyReads: true, cost: cost{rows: 2, steps: steps}, want: reads(callWork + steps*StepWork + 2*rowWork)},
+		"read, cold":                {valve: adjudicator.Cold, onlyReads: true, cost: cost{rows: 1}, want: reads(coldReadWeight * (callWork + rowWork + missWork))},
+		"wide read":                 {valve: adjudicator.Warm, onlyReads: true, cost: cost{logged: 1000}, want: reads(1000 * byteWork)},
 	} {
-		c, template := newCaller(t), new(Template)
+		c, template := newCaller(t), &Template{onlyReads: test.onlyReads}
 		c.g.receiveValve(test.valve)
 		template.noteCost(test.cost, 0)
 		for range placingScore {
@@ -107,7 +111,7 @@ func TestGatewaysShareOneAllowance(t *testing.T) {
 func TestTemplatesAreBounded(t *testing.T) {
 	g := newTestGateway(t)
 	for i := range 10 * maxTemplateMemory / templateCharge {
-		g.templates.add(admission.ClassID{}, fmt.Append(nil, i), maxTemplateMemory, 0)
+		g.templates.add(admission.ClassID{}, fmt.Append(nil, i), false, maxTemplateMemory, 0)
 	}
 	if len(g.templates.byKey) > maxTemplateMemory/templateCharge {
 		t.Fatalf("%d templates are kept", len(g.templates.byKey))

@@ -95,7 +95,9 @@ func programOfCall(template, arguments []byte) []byte {
 	sql := header.Buffer()
 	nameSize, n := binary.Uvarint(arguments)
 	n += int(nameSize)
-	return slices.Concat(template[:len(template)-len(sql)], arguments[:n], sql, arguments[n:])
+	program := slices.Concat(template[:len(template)-len(sql)], arguments[:n], sql, arguments[n:])
+	program[0] &^= onlyReads // A Runner refuses a read, and this one's answer goes into no log.
+	return program
 }
 
 func (r *repeater) judge(ctx context.Context, s *spot) finding {

@@ -185,8 +185,7 @@ func clientOfRole(role string) uint16 {
 	return uint16(xxhash.Sum64String(role)) &^ (sentBackLately | onlyReads | storesLittle)
 }
 
-// isRead reports whether a program is a read, which only a gateway of release 0.3.0 sends. It is not run, so that no log gets its answer.
-// After a few such verdicts that gateway makes the template's reads itself.
+// isRead reports whether a program was sent as a read. Only its routine may run it, since a rerun's answer goes into the log.
 func isRead(program []byte) bool { return len(program) > 0 && program[0]&onlyReads != 0 }
 
 func clientOf(program []byte) uint16 {

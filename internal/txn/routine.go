@@ -12,10 +12,14 @@ import (
 
 // A call's template and arguments each begin with this package's part, as a program does, and go on with SQL's.
 
-// NewTemplate returns the template of a role's calls, given SQL's part of it.
-// Their writes cannot be counted against a share of the disks, so there must be no calls while those are short.
-func NewTemplate(role string, sql []byte) *adjudicator.Template {
-	c := wire.Encoder(binary.LittleEndian.AppendUint16(nil, clientOfRole(role)))
+// NewTemplate returns the template of a role's calls, given SQL's part of it. Calls that onlyRead are sent back if they come to write.
+// The writes of others cannot be counted against a share of the disks, so there must be none while those are short.
+func NewTemplate(role string, onlyRead bool, sql []byte) *adjudicator.Template {
+	header := clientOfRole(role)
+	if onlyRead {
+		header |= onlyReads
+	}
+	c := wire.Encoder(binary.LittleEndian.AppendUint16(nil, header))
 	wire.Int(&c, new(programFormat))
 	return &adjudicator.Template{Bytes: append(c.Buffer(), sql...)}
 }
@@ -86,7 +90,7 @@ func (r *routine) Keys(arguments []byte, l *keys.List) {
 // Run implements adjudicator.Routine.
 func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte, allowed time.Duration) *adjudicator.Result {
 	name, rest, ok := r.split(arguments)
-	if !ok || isRead(r.header) || name != nil && len(source.Get(name)) > 0 {
+	if !ok || name != nil && len(source.Get(name)) > 0 {
 		return nil
 	}
 	result := r.sql.Run(source, schema, rest, allowed)
@@ -100,7 +104,8 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	for i := range result.Writes {
 		size += len(result.Writes[i].Key) + len(result.Writes[i].Value)
 	}
-	if size > maxRerunBytes || name != nil && r.checker != nil && !r.checker.OwnersHold(r.owners) {
+	mustNotWrite := r.OnlyReads() && len(result.Writes)+len(result.Locked)+len(name) > 0 // Its gateway may have given it up.
+	if size > maxRerunBytes || mustNotWrite || name != nil && r.checker != nil && !r.checker.OwnersHold(r.owners) {
 		result.Ending = adjudicator.NeedsGateway
 		return result
 	}
@@ -114,6 +119,9 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	result.Work += time.Duration(size/bytesPerStep) * StepWork
 	return result
 }
+
+// OnlyReads implements adjudicator.Reader.
+func (r *routine) OnlyReads() bool { return isRead(r.header) }
 
 // Program implements adjudicator.Routine.
 func (r *routine) Program(dst, arguments []byte) []byte {

@@ -54,7 +54,9 @@ type session struct {
 	locks        lockClient
 	// reading is used again, unless a call is abandoned.
 	reading *readCall
-	held    heldBack
+	// lastRead is the cost of the last read that was Simple.
+	lastRead cost
+	held     heldBack
 	// toAttempt is a template for which StartCall has chosen an attempt, and so has left that to the next Run.
 	toAttempt *Template
 }

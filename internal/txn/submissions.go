@@ -35,7 +35,11 @@ type submissions struct {
 	// voided are settled requests whose sessions have yet to be woken, oldest first.
 	voided  []voidedCall
 	answers answerKey
-	wide    wideWindow
+	// unshown has the answers of reads that the frontier has yet to reach.
+	unshown []heldAnswers
+	// early has packets from an epoch that is about to be heard of. A successor answers at once the reads that were sent ahead.
+	early actor.Early
+	wide  wideWindow
 	hedging
 }
 
@@ -68,6 +72,8 @@ type record struct {
 	template  *adjudicator.Template
 	arguments []byte
 	parker    Parker
+	// onlyReads says that the call can write nothing, and so may be given up at any time.
+	onlyReads bool
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
 	// The coordinator is the owner of bucket, unless the request needs the wait queue, which is atHome.
@@ -196,11 +202,15 @@ func (g *Gateway) settleEach(settle func(*submitCall) bool) {
 }
 
 func (g *Gateway) receiveReplies(from cluster.Process, p *transport.Packet) {
+	if p.Epoch > g.epoch.Number {
+		g.early.Hold(from, p)
+		return
+	}
 	i := slices.IndexFunc(g.streams, func(s *transport.Stream) bool { return s.Peer() == from })
 	if i < 0 || p.Epoch != g.epoch.Number || p.To != g.board.Self.Boot {
 		return
 	}
-	adjudicator.ReadReplies(g.epoch.ActiveFormat(), g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply, g.receiveRenewal, g.receiveValve)
+	adjudicator.ReadReplies(g.epoch.ActiveFormat(), g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply, g.receiveRenewal, g.receiveValve, g.receiveAnswers)
 }
 
 func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
@@ -229,16 +239,11 @@ func (g *Gateway) advance(m *frontier.Advance) {
 		if floor, isAnswer := adjudicator.FloorIn(commit, m.Epoch); isAnswer {
 			g.receiveFloor(&floor)
 			commits--
-		} else if call := g.find(commit.Request); call != nil {
-			if call.counted {
-				g.wide.Adapt(int(call.wideBytes), call.submitted, g.wide.Congested, g.env.Now())
-			}
-			g.take(call.ID)
-			g.consider(commit, call.template, call.arguments, call.program())
-			call.commit, call.verdict = commit, adjudicator.Verdict{}
-			call.parker.Unpark()
+		} else {
+			g.settleCommit(commit)
 		}
 	}
+	g.showAnswers()
 	g.Counters.Commits.Add(uint64(commits))
 	if m.Skipped {
 		g.settleEach(g.giveUp)
@@ -251,6 +256,21 @@ func (g *Gateway) advance(m *frontier.Advance) {
 		g.notePace(g.env.Now())
 	}
 	g.releaseVerdicts(m.Frontier)
+}
+
+// settleCommit gives a commit to its request, unless that has been settled.
+func (g *Gateway) settleCommit(commit *commitlog.Commit) {
+	call := g.find(commit.Request)
+	if call == nil {
+		return
+	}
+	if call.counted {
+		g.wide.Adapt(int(call.wideBytes), call.submitted, g.wide.Congested, g.env.Now())
+	}
+	g.take(call.ID)
+	g.consider(commit, call.template, call.arguments, call.program())
+	call.commit, call.verdict = commit, adjudicator.Verdict{}
+	call.parker.Unpark()
 }
 
 // prefetchSettled asks for the records of some commits, and then for what those lead to, so that their cache misses overlap.
@@ -301,18 +321,22 @@ func (call *submitCall) reviewAt() time.Duration {
 	if call.metLock || call.maxLag != 0 {
 		return 0
 	}
+	if call.onlyReads && call.timeoutAt != 0 {
+		return min(call.timeoutAt, call.deadline)
+	}
 	return min(call.deadline, call.due)
 }
 
 func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
+	// While the frontier moves, a read that has been cancelled is about to be answered anyway.
 	if stalled := now > g.advanced+leastSilence; hopeless || stalled || now >= g.reviewAt {
 		g.reviewAt = now + waitTimeout
 		g.settleEach(func(call *submitCall) bool {
 			g.withdrawIfDue(call, now)
 			g.reviewAt = min(g.reviewAt, call.reviewAt())
 			late := now > call.deadline || g.overdue(call.due, now)
-			return (hopeless || late || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
+			return call.givesUpRead(view, now) || (hopeless || late || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
 		})
 	}
 	settled := slices.IndexFunc(g.pending, func(call *submitCall) bool { return call != nil })
@@ -324,6 +348,9 @@ func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 
 // giveUp settles a request whose fate has not been heard. It always reports true, for settleEach.
 func (g *Gateway) giveUp(call *submitCall) bool {
+	if call.onlyReads {
+		return true // Its session reads again.
+	}
 	if call.Aborted && call.Program == nil {
 		call.verdict = adjudicator.Verdict{Ruling: adjudicator.Conflict}
 	} else if call.err = g.unavailable("commit"); call.sent {

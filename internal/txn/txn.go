@@ -320,7 +320,7 @@ type Options struct {
 	TemplateBytes int
 	// Repeats says that its client's next transactions of that template could come by StartCall.
 	Repeats bool
-	// Resumes says that StartCall has begun this very transaction, and that Run is to go on from there.
+	// Resumes says that StartCall has begun this very transaction, and that Run, or for a read Begin, is to go on from there.
 	Resumes bool
 	// Continues says that the session's last transaction was run for the same statement, whose one deadline they share.
 	Continues bool

@@ -47,6 +47,9 @@ func (s *session) widthOf(bytes int, class admission.ClassID) width {
 
 // bytesSent returns about how much the session's request sends between sites. A call's writes are sent by the log.
 func (s *session) bytesSent(call *submitCall) int {
+	if call.onlyReads {
+		return 0 // It has paid for its bytes from the allowance.
+	}
 	if call.isCall() {
 		return call.size + int(s.template.logged.Load())
 	}

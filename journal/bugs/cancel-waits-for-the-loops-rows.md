@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestRepeatedReadEndsInTime` in `internal/harness/sim`
+- **Test:** `TestReadOfALoopEndsInTime` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 
 **How it showed.** With two of a site's stores paused, a prepared read that was cancelled after 100 ms ended after 312. In its session it ended after 102.

@@ -9,6 +9,6 @@
 
 **Cause.** Answers of up to 960 KiB went through the log. A read was charged by the size of the last answer, and a write not at all.
 
-**Fix.** No read is a call. The adjudicator [goes by an answer's true size](../answers.md#large-answers), and leaves a large one to the gateway. In the same runs the slowest commit takes 0.2 to 0.4 s.
+**Fix.** [No read's answer is logged](../reads.md). The adjudicator [goes by an answer's true size](../answers.md#large-answers), and leaves a large one to the gateway. In the same runs the slowest commit takes 0.2 to 0.4 s.
 
 **Cost.** A call whose answer turns out large takes a second round trip. Transactions with large answers on a hot row wait while the links are full.

@@ -47,6 +47,17 @@ var bugs = []bug{
 		{"sql/session/shortcut.go", "l.resumes = started", "l.resumes = false"},
 		{"sql/session/shortcut.go", "if !ok || !isPlainAnswer(answer) {", "if !ok || len(answer)%4 == 0 || !isPlainAnswer(answer) {"},
 	}},
+	{name: "read-that-was-given-up-is-stale", edits: []edit{
+		{"txn/reads.go", "= call.commit != nil, nil, nil", "= true, nil, nil"},
+		{"txn/reads.go", "(call.cancelled(now) || view.Trouble != \"\")", "call.ID%2 == 0"},
+		{"txn/submissions.go", "hopeless || stalled ||", "true || stalled ||"},
+	}},
+	{name: "read-is-shown-before-the-frontier", edits: []edit{
+		{"txn/reads.go", "held.Closed > frontier", "held.Closed > frontier && false"},
+	}},
+	{name: "read-is-shown-from-beyond-the-cut", edits: []edit{
+		{"txn/reads.go", "if g.isWithin(held.epoch, held.Closed) {", "if true {"},
+	}},
 	{"hold-times-out", []edit{
 		{"adjudicator/intenttable.go", "type intent struct {", "type intent struct { sweeps int;"},
 		{"adjudicator/adjudicator.go", "t.sweepWaiting(now)", "t.sweepWaiting(now); for _, c := range t.foreignIntents { if c.state == granted { if c.sweeps++; c.sweeps > 10 { t.dropIntent(c.coordinator, c.id) } } }"},
@@ -126,7 +137,7 @@ var bugs = []bug{
 		{"adjudicator/fresh.go", "answer.Fields(&t.entry)", "a.env.Send(from.Node, actor.Gateway, &Floor{from.Boot, m.Epoch, m.Round, max(a.board.Store.Load().Frontier, 1)})"},
 	}},
 	{name: "R3-believe-a-replaced-adjudicator", edits: []edit{
-		{"txn/fresh.go", "!known || r.floor > cut {", "!known || cut < 0 {"},
+		{"txn/fresh.go", "return known && at <= cut", "return known && cut >= 0"},
 	}},
 	{name: "R4-trust-the-memory", edits: []edit{
 		{"adjudicator/conflict/history.go", "return asOf >= h.horizon ||", "return asOf >= 0 ||"},

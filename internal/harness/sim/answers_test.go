@@ -27,19 +27,6 @@ func (s *stage) expectOnNoDisk(text string) {
 	}
 }
 
-func TestReadLeavesNothingInTheLog(t *testing.T) {
-	t.Parallel()
-	script(t, func(s *stage) {
-		const reveal = "SELECT reverse($1) FROM cards WHERE id = $2"
-		east := s.connect(s.east)
-		before := countersOf(s.east).Commits.Load()
-		got := east.repeat(reveal, backwards, 1).last.value()
-		s.expect(strings.Contains(got, secret), "the read gives %s", got)
-		s.expectOnNoDisk(secret)
-		s.expect(countersOf(s.east).Commits.Load() == before, "no read is a commit")
-	}, withSQL, withCalls)
-}
-
 const revealOnWrite = "UPDATE cards SET inspections = inspections + 1 WHERE id = $2 RETURNING reverse($1)"
 
 func TestNoDiskHasTheAnswerOfAWrite(t *testing.T) {
@@ -192,9 +179,11 @@ func TestWindowOfLargeAnswersOpensOnFreeLinks(t *testing.T) {
 }
 
 // countRequestBytes counts what east sends to the adjudicator from now on.
-func (s *stage) countRequestBytes() *int {
+func (s *stage) countRequestBytes() *int { return s.countStreamBytes(s.east, s.central) }
+
+func (s *stage) countStreamBytes(from, to *machine) *int {
 	sent := new(int)
-	s.hinder(hindrance{from: only(s.east), to: only(s.central), only: func(e *transport.Envelope) bool {
+	s.hinder(hindrance{from: only(from), to: only(to), only: func(e *transport.Envelope) bool {
 		if p, is := e.Message.(*transport.Packet); is {
 			*sent += len(p.Data)
 		}

@@ -151,6 +151,10 @@ func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 		return false
 	}
 	repeatFixed()
-	l.reach(writeInLoop)
+	if r.OnlyReads() {
+		l.reach(readInLoop)
+	} else {
+		l.reach(writeInLoop)
+	}
 	return true
 }

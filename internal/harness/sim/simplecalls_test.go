@@ -30,7 +30,7 @@ func (t *terminal) repeat(text string, args ...any) *terminal {
 func TestLoopSeesWhatWasAcknowledgedElsewhere(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
-		reader, writer := s.connect(s.east).repeat(readInspections, 2), s.inLoop(s.connect(s.east), inspectCard, 2)
+		reader, writer := s.inLoop(s.connect(s.east), readInspections, 2), s.inLoop(s.connect(s.east), inspectCard, 2)
 		central, before := s.connect(s.central), countersOf(s.east).Calls.Load()
 		for i := 1; i < 15; i += 3 {
 			central.call(inspectCard, 1).gets("")
@@ -42,12 +42,12 @@ func TestLoopSeesWhatWasAcknowledgedElsewhere(t *testing.T) {
 			s.expect(got == fmt.Sprint(i+2), "a write gives %d, not %s", i+2, got)
 			central.gets("")
 		}
-		s.expect(countersOf(s.east).Calls.Load() == before+5, "each write was a call")
+		s.expect(countersOf(s.east).Calls.Load() == before+10, "each was a call")
 	}, withSQL)
 }
 
 // Only the adjudicator can show that a site's frontier is not behind.
-func TestRepeatedReadIsFresh(t *testing.T) {
+func TestReadOfALoopIsFresh(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		central, west := s.connect(s.central), s.connect(s.west)
@@ -60,6 +60,7 @@ func TestRepeatedReadIsFresh(t *testing.T) {
 			s.expect(got == fmt.Sprint(i), "a read gives %d, not %s", i, got)
 			s.expect(s.now-began >= 110*ms, "it asks the adjudicator first")
 		}
+		s.expect(countersOf(s.west).Calls.Load() >= 4, "the reads are calls")
 	}, withSQL)
 }
 
@@ -67,14 +68,14 @@ func TestLoopLeavesTheUnusualToTheSession(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		const divide, spend = "SELECT 10 / (id - 1) FROM cards WHERE id = $1", "UPDATE cards SET inspections = 10 / (id - 1) WHERE id = $1"
-		east, west := s.inLoop(s.connect(s.east).repeat(divide, 2), spend, 2), s.connect(s.west)
+		east, west := s.inLoop(s.inLoop(s.connect(s.east), divide, 2), spend, 2), s.connect(s.west)
 		east.call(divide, 1)
 		s.within(110*ms, "a read that fails asks for no second snapshot", func() bool { return !east.waiting() })
 		east.gets("22012")
 		east.call(spend, 1).gets("22012")
 
 		west.run("CREATE FUNCTION look(p bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT id FROM cards WHERE id = p); END $$")
-		east.repeat("SELECT look($1)", 2)
+		s.inLoop(east, "SELECT look($1)", 2)
 		west.run("CREATE OR REPLACE FUNCTION look(p bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN " +
 			"UPDATE cards SET inspections = inspections + 1 WHERE id = p; RETURN 7; END $$")
 		for range 5 {
@@ -86,7 +87,7 @@ func TestLoopLeavesTheUnusualToTheSession(t *testing.T) {
 	}, withSQL)
 }
 
-func TestRepeatedReadEndsInTime(t *testing.T) {
+func TestReadOfALoopEndsInTime(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		setting string
@@ -105,7 +106,7 @@ func TestRepeatedReadEndsInTime(t *testing.T) {
 				if test.setting != "" {
 					reader.aside("SET " + test.setting)
 				}
-				reader.repeat(readInspections, 1)
+				s.inLoop(reader, readInspections, 1)
 				lost := append(s.site(1), s.site(2)...)
 				for _, m := range lost {
 					m.kill()
@@ -117,7 +118,6 @@ func TestRepeatedReadEndsInTime(t *testing.T) {
 				s.runFor(100 * ms)
 				if s.expect(reader.waiting(), "the read waits for its snapshot"); test.cancels {
 					reader.conn.driver.session.Cancel()
-					s.east.process.stir()
 				}
 				s.within(test.within, "the wait ends", func() bool { return !reader.waiting() })
 				reader.gets(test.want)
@@ -139,12 +139,13 @@ func TestSimpleCallWaitsForALock(t *testing.T) {
 	waitForALockByShortcut(t, func(s *stage, waiter *terminal) { s.inLoop(waiter, inspectCard, 2) }, withSQL)
 }
 
-func TestRepeatedReadThatComesToWriteCommitsOnce(t *testing.T) {
+// A read whose gateway has given it up is made again, so its call must never write.
+func TestCallOfAReadWritesNothing(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		east, central := s.connect(s.east), s.connect(s.central)
 		central.run("CREATE FUNCTION look(p bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT id FROM cards WHERE id = p); END $$")
-		east.repeat("SELECT look($1)", 2)
+		s.inLoop(east, "SELECT look($1)", 2)
 		central.run("CREATE OR REPLACE FUNCTION look(p bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN " +
 			"UPDATE cards SET inspections = inspections + 1 WHERE id = p; RAISE NOTICE 'seen'; RETURN 7; END $$")
 		for range 3 {
@@ -156,10 +157,10 @@ func TestRepeatedReadThatComesToWriteCommitsOnce(t *testing.T) {
 }
 
 // The adjudicator has a write that no voter will ever get.
-func TestRepeatedReadShowsNothingThatIsLost(t *testing.T) {
+func TestCallOfAReadShowsNothingThatIsLost(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
-		reader, writer := s.connect(s.east).repeat(readInspections, 2), s.connect(s.central)
+		reader, writer := s.inLoop(s.connect(s.east), readInspections, 2), s.connect(s.central)
 		home := s.site(1)
 		writer.call(inspectCard, 1)
 		reader.call(readInspections, 1)
@@ -178,6 +179,19 @@ func TestRepeatedReadShowsNothingThatIsLost(t *testing.T) {
 			m.start()
 		}
 	}, withSQL, fourNodes)
+}
+
+func TestReadsThatMayBeStaleAreNoCalls(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		reader := s.connect(s.east)
+		reader.aside("SET tidewater.max_staleness = '5s'")
+		before := countersOf(s.east).Calls.Load()
+		for range 10 {
+			reader.call(readInspections, 1).gets("")
+		}
+		s.expect(countersOf(s.east).Calls.Load() == before, "they stay at the gateway")
+	}, withSQL)
 }
 
 // An adjudicator that is not home sends back a request that meets a lock. All of it must be sent home.

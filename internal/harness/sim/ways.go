@@ -48,11 +48,12 @@ const (
 	severalAdjudicators = "a transaction was committed by one of several adjudicators"
 	linkedPieces        = "a commit linked its pieces"
 	writeInLoop         = "a write was answered in the clients' loop"
+	readInLoop          = "a read was answered in the clients' loop"
 	sharedBatch         = "the calls of several clients left in one batch"
 	resumedCall         = "a session resumed the call of a shortcut"
 )
 
-var notedWays = []string{intactAttempt, severalAdjudicators, linkedPieces, writeInLoop, sharedBatch, resumedCall}
+var notedWays = []string{intactAttempt, severalAdjudicators, linkedPieces, writeInLoop, readInLoop, sharedBatch, resumedCall}
 
 func (p *process) sqlCommitsUnder(typedPrograms ...shortcut.Mode) uint64 {
 	if p.sql == nil || !slices.Contains(typedPrograms, p.shortcuts[shortcut.TypedPrograms]) {

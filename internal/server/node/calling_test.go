@@ -31,7 +31,7 @@ func (s recordedSession) Run(ctx context.Context, opts txn.Options, program []by
 	answer, err := s.Session.Run(ctx, opts, program, attempt)
 	if template := program[:opts.TemplateBytes]; len(template) > 0 && s.caller.submitted > before {
 		if s.templates[string(template)] == nil {
-			s.templates[string(template)] = txn.NewTemplate(opts.Role, template)
+			s.templates[string(template)] = txn.NewTemplate(opts.Role, false, template)
 		}
 		s.count++
 		s.encoder.Append(&s.stream.Out, &adjudicator.Call{

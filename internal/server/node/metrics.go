@@ -94,7 +94,7 @@ func (s scrape) process(p *process) {
 	s.counter("reruns_stopped", "Reruns that the watchdog stopped, for taking longer than their counted work.", &adjudicator.Stopped)
 	s.counter("amended", "Attempts beside the adjudicator that only brought additions up to date, and so were no reruns.", &adjudicator.Commuted)
 	s.counter("fetches", "Store reads that reruns had to wait for.", &adjudicator.Fetches)
-	s.counter("typed_calls", "Calls that a typed program ran and committed at this node's adjudicator.", &adjudicator.TypedCalls)
+	s.counter("typed_calls", "Calls, reads too, that a typed program ran to their end at this node's adjudicator.", &adjudicator.TypedCalls)
 	s.counter("flat_calls", "Those of the typed calls that a flat program ran.", &adjudicator.FlatCalls)
 	s.counter("fused_calls", "Those of the flat calls whose programs were fused, which is the cheapest way.", &adjudicator.FusedCalls)
 	s.counter("ordinary_calls", "Calls that the adjudicator left to the ordinary engine.", &adjudicator.OrdinaryCalls)

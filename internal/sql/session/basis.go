@@ -50,7 +50,11 @@ func (s *Session) StatementsBasis(names []string) (Basis, bool) {
 // Parses reports whether the shortcut's request has a Parse.
 func (sc *Shortcut) Parses() bool { return sc.unnamed != nil }
 
+// OnlyReads reports whether the request is a read.
+func (sc *Shortcut) OnlyReads() bool { return sc.onlyReads }
+
 // Equal reports whether two shortcuts for the same request do the same.
 func (sc *Shortcut) Equal(other *Shortcut) bool {
-	return sc.template == other.template && sc.runs == other.runs && sc.unnamed == other.unnamed && slices.Equal(sc.guesses, other.guesses)
+	return sc.template == other.template && sc.runs == other.runs && sc.onlyReads == other.onlyReads && sc.unnamed == other.unnamed &&
+		slices.Equal(sc.guesses, other.guesses)
 }

@@ -41,6 +41,8 @@ func (s *Session) decide(commit bool) {
 	v := mayWrite
 	if s.name == "" && !s.loan.resumes { // a name is a key that the transaction writes
 		v = s.judge()
+	} else if s.loan.resumes && s.loan.taken.onlyReads {
+		v = readsOnly
 	}
 	if v == readsOnly && !s.hasSavepoints() && s.read() {
 		return
@@ -113,7 +115,9 @@ func (s *Session) hasSavepoints() bool {
 // by that snapshot's catalog the program may write after all.
 func (s *Session) read() bool {
 	for rereads := 0; ; rereads++ {
-		tx, err := s.beginReading(s.options(true), s.takeSnapshot)
+		opts := s.options(true)
+		opts.Resumes, s.loan.resumes = s.loan.resumes, false
+		tx, err := s.beginReading(opts, s.takeSnapshot)
 		if err != nil {
 			s.refuse(err)
 			return true
@@ -133,7 +137,9 @@ func (s *Session) read() bool {
 		tx.Rollback()
 		again := !s.spilled && rereads < maxRereads && isConflict(err) && r.fromTx(err)
 		if v == readsOnly && !again {
-			s.last, s.summed = s.txn.Last(), true
+			if s.last, s.summed = s.txn.Last(), true; err == nil && !s.spilled {
+				s.noteRead(r.out)
+			}
 			s.deliverAll(r, asLostSnapshot(r, err))
 			return true
 		}

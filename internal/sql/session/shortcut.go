@@ -37,8 +37,8 @@ type Shortcut struct {
 	// guesses has the shape that the template expects of each statement that the request parses.
 	guesses []*shape
 	// unnamed is the statement that the request's last Parse made, if it had any.
-	unnamed *prepared
-	seeded  bool
+	unnamed           *prepared
+	seeded, onlyReads bool
 }
 
 // shortExecute is what a shortcut keeps of an Execute.
@@ -154,11 +154,30 @@ func (t *trail) noteExecute(st *statement, limit int) {
 
 // noteCall follows a transaction that has been answered, of which encoded was the program.
 func (s *Session) noteCall(encoded, answer []byte) {
-	t := &s.trail
-	if encoded == nil || t.stage != beforeCall || !s.last.Called && !s.last.Simple || !s.program.commit || !isPlainAnswer(answer) {
+	if encoded != nil && s.endsTrail(answer) {
+		s.endTrail(s.txn.Template(), encoded)
+	}
+}
+
+// noteRead follows a read that has succeeded, and has sent none of its answer yet.
+func (s *Session) noteRead(answer []byte) {
+	if !s.endsTrail(answer) {
 		return
 	}
-	if template := s.txn.Template(); template != nil {
+	encoded := s.program.encode(s.encoded[:0])
+	if !s.attemptWasNeeded() {
+		s.endTrail(s.txn.NoteRead(encoded[:s.callableBytes()], answer), encoded)
+		s.trail.onlyReads = true
+	}
+	s.encoded = reuse(encoded)
+}
+
+func (s *Session) endsTrail(answer []byte) bool {
+	return s.trail.stage == beforeCall && (s.last.Called || s.last.Simple) && s.program.commit && isPlainAnswer(answer)
+}
+
+func (s *Session) endTrail(template *txn.Template, encoded []byte) {
+	if t := &s.trail; template != nil {
 		t.stage, t.template = afterCall, template
 		t.digest, t.seeded = digestOfTemplate(encoded[:s.program.templateBytes]), encoded[0]&programHasSeed != 0
 	}
@@ -270,10 +289,16 @@ func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
 	}
 	l := &s.loan
 	l.shortcut, l.began = sc, sched.Since(s.engine.env, s.engine.started)
-	l.call.Template, l.call.Arguments, l.call.Digest = sc.template, a.encoded, sc.digest^digestOfArguments(a.encoded)
+	l.call.Template, l.call.Arguments, l.call.Digest = sc.template, a.encoded, 0
+	if !sc.onlyReads {
+		l.call.Digest = sc.digest ^ digestOfArguments(a.encoded)
+	}
 	started := s.txn.StartCall(in, &l.call)
 	if l.resumes = started; l.resumes {
 		s.monitored.Announce(sc.executes[bits.TrailingZeros64(sc.runs)].form)
+		if sc.onlyReads {
+			s.monitored.Await(monitor.SnapshotWait)
+		}
 	}
 	return started
 }
@@ -310,7 +335,11 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 	if l.shortcut.unnamed != nil {
 		l.unnamed = l.shortcut.unnamed
 	}
-	s.noteAnswered(l.shortcut.template)
+	if l.shortcut.onlyReads {
+		l.shortcut.template.NoteAnswered()
+	} else {
+		s.noteAnswered(l.shortcut.template)
+	}
 	if l.idles {
 		s.startIdling()
 	}
@@ -402,5 +431,5 @@ func (s *Session) dropUnresumedCall() (mayHaveCommitted bool) {
 		kind, _, answer = nextRecord(answer)
 		answered = kind != recordError && kind != recordRefusal && !kind.repeats()
 	}
-	return answered || inDoubt
+	return (answered || inDoubt) && !s.loan.taken.onlyReads
 }

@@ -79,6 +79,6 @@ func (s *Session) beginReading(opts txn.Options, begin func(txn.Options) (txn.Op
 		return tx, nil
 	}
 	tx.Rollback()
-	opts.MaxStaleness, opts.Continues = 0, true
+	opts.MaxStaleness, opts.Continues, opts.Resumes = 0, true, false
 	return begin(opts)
 }
