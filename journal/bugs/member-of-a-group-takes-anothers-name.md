@@ -11,4 +11,4 @@
 
 **Fix.** Such a fate is a stranger's if its own roles own everything through which the group writes, **and** may write none of the tables that this transaction has written, also not through a view or a function. [An earlier try](name-commits-twice-by-what-it-uses.md) dropped groups from the first copy's fate by what that used. This one records them all, and only the second copy judges, by what the first could have done. If in doubt, as when the other role has been dropped, it refuses.
 
-**Cost.** None unless both have used one text. A member that may write one of the request's tables can still take its name, with an error that says so. Two logins would commit a name twice if the first wrote by a direct grant that was then revoked, and their group writes only tables of the first.
+**Cost.** None unless both have used one text. A member that may write one of the request's tables can still take its name, with an error that says so. So can any member before format 12, or [after a right has been taken away](member-that-lost-its-right-passes-for-a-stranger.md).

@@ -15,7 +15,7 @@ func (c *Catalog) OnlyAdds(earlier *Catalog, refreshed []uint32) bool {
 	}
 	isNew := func(oid uint32) bool { return oid >= earlier.NextOID }
 	rest := Clone(c)
-	rest.NextID, rest.NextOID, rest.Taken = earlier.NextID, earlier.NextOID, earlier.Taken
+	rest.NextID, rest.NextOID, rest.Taken, rest.Narrowings = earlier.NextID, earlier.NextOID, earlier.Taken, earlier.Narrowings
 	rest.Tables = slices.DeleteFunc(rest.Tables, func(t *Table) bool {
 		attached := t.Bound != nil && !isNew(t.Bound.Of) || slices.ContainsFunc(t.ForeignKeys, func(k *ForeignKey) bool { return !isNew(k.Parent) })
 		return isNew(t.OID) && !attached && !earlier.isHiddenBy(t.Namespace, t.Name)

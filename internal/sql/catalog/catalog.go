@@ -65,6 +65,8 @@ type Catalog struct {
 	// that began so, by that role's OID. Both are of format 12.
 	NameEra       int            `json:",omitempty"`
 	BorrowedUntil map[uint32]int `json:",omitempty"`
+	// Narrowings has the number of the last that concerned an object of each owner, by its OID. 0 stands for all others. It is of format 12.
+	Narrowings map[uint32]int `json:",omitempty"`
 	// Publications are those of all databases.
 	Publications []*Publication `json:",omitempty"`
 	// System has the grants on the cluster's own objects.

@@ -202,7 +202,7 @@ func (c *Catalog) commonParts() sums {
 	rest := *c
 	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
 	rest.Sequences, rest.Views, rest.Enums = nil, nil, nil
-	rest.Extensions, rest.Defaults, rest.Roles, rest.Taken = nil, nil, nil, nil
+	rest.Extensions, rest.Defaults, rest.Roles, rest.Taken, rest.Narrowings = nil, nil, nil, nil, nil
 	rest.Publications, rest.Settings = nil, c.nameSpaceSettings()
 	for _, role := range c.Roles {
 		withoutPassword := *role

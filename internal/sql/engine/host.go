@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/fail"
@@ -194,6 +195,9 @@ func (e editor) Store(base *plan.Schema, c *catalog.Catalog, check func(size int
 		fail.With(pgerr.Internal, "the statement was refused, since it would undo another change to the schema")
 	}
 	x.engine.keepFormerNameSpaces(x.run, base.Catalog, c)
+	if c.Format >= wire.Format12 {
+		c.NoteNarrowing(base.Catalog)
+	}
 	image := x.schema.image.Next(c)
 	if x.schema.id == "" { // The format alone is no change, and a restore needs a cluster without a catalog.
 		if _, alike := compare(x.schema.image.Next(e.Copy(base)), image); alike {

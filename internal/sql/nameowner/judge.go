@@ -40,19 +40,22 @@ func NewJudge(c *catalog.Catalog, format wire.Format, g Giver) *Judge {
 	return &Judge{roles: r, Giver: g, spaces: r.spacesOf(g), reached: r.reach(g), ownLogins: r.logins(g)}
 }
 
-// couldSend reports whether some roles could have sent the giver's request themselves.
-type couldSend func([]*catalog.Role) bool
+// couldSend reports whether an owner's roles could have sent the giver's request themselves.
+type couldSend func(*owner) bool
 
-func always([]*catalog.Role) bool { return true }
+func always(*owner) bool { return true }
 
 // Check fails if the giver's name is taken, whatever its transaction will write.
 func (j *Judge) Check(name string, fates txn.Fates) error {
-	return j.check(name, fates, func([]*catalog.Role) bool { return false })
+	return j.check(name, fates, func(*owner) bool { return false })
 }
 
 // CheckWriter fails if it is taken for a transaction that has written some tables.
 func (j *Judge) CheckWriter(name string, fates txn.Fates, wrote iter.Seq[keys.Table]) error {
-	return j.check(name, fates, func(others []*catalog.Role) bool { return !j.c.AreBeyond(wrote, others) })
+	return j.check(name, fates, func(o *owner) bool {
+		// Their present rights tell nothing if they have lost some. Before format 12 nothing says whether they have.
+		return o.listed || j.c.Format < wire.Format12 || j.c.MayHaveLostRights(o.roles(), o.narrowing) || !j.c.AreBeyond(wrote, j.living(o))
+	})
 }
 
 func (j *Judge) check(name string, fates txn.Fates, could couldSend) (refusal error) {
@@ -161,7 +164,7 @@ func (j *Judge) towardsNoSpace(o *owner, could couldSend) bearing {
 		return foreign
 	}
 	// They may have met through a group until the giver got its space. Either sign of a stranger will do, since a superuser has parted them.
-	if groups := j.commonWriters(o); len(groups) > 0 && !j.couldHaveGranted(o, groups) && could(j.living(o)) {
+	if groups := j.commonWriters(o); len(groups) > 0 && !j.couldHaveGranted(o, groups) && could(o) {
 		return doubtful
 	}
 	return askable
@@ -180,7 +183,7 @@ func (j *Judge) withoutSpaces(o *owner, could couldSend) bearing {
 	}
 	// Members of a group that may write send each other's copies. But any member can grant it that right on a table of its own.
 	groups := j.commonWriters(o)
-	if len(groups) == 0 || j.couldHaveGranted(o, groups) && !could(j.living(o)) {
+	if len(groups) == 0 || j.couldHaveGranted(o, groups) && !could(o) {
 		return foreign
 	}
 	return doubtful

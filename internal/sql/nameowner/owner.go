@@ -35,6 +35,8 @@ type owner struct {
 	// loginSpaces is as roles.loginSpaces had it, and era is the catalog's NameEra.
 	loginSpaces []string
 	era         int
+	// narrowing is the catalog's last, if the giver has no space and may be taken for a group's member.
+	narrowing int
 	// listed says that it is a list of OIDs, as before format 12. One with no space does not tell who acted.
 	listed bool
 }
@@ -49,6 +51,9 @@ func (o *owner) Fields(c *wire.Codec) {
 	wire.Each(c, &o.others, wire.Int)
 	wire.Each(c, &o.loginSpaces, wire.String)
 	wire.Int(c, &o.era)
+	if len(o.spaces) == 0 {
+		wire.Int(c, &o.narrowing)
+	}
 }
 
 func (o *owner) roles() []uint32 { return append([]uint32{o.Login, o.Acting}, o.others...) }
@@ -93,6 +98,9 @@ func (r roles) recordForLogin(g Giver, spaces []string) txn.Owners {
 
 func (r roles) encode(g Giver, spaces []string, others []uint32) txn.Owners {
 	o := owner{Giver: g, spaces: spaces, others: others, loginSpaces: r.loginSpaces(g), era: r.c.NameEra}
+	if len(spaces) == 0 && (len(others) > 0 || g.Acting != g.Login) { // The others' calls need not go back to their gateways when it changes.
+		o.narrowing = r.c.LastNarrowing()
+	}
 	return txn.Owners(wire.Append([]byte{recordMark}, &o))
 }
 

@@ -32,7 +32,7 @@ func TestOwnersKeepTheirBytes(t *testing.T) {
 		{wire.Format11, Giver{guest, guest}, "838001"},
 		{wire.Format11, Giver{gate, gate}, "81800181800180800181800186dc91a00e"},
 		{wire.Format12, Giver{}, "00"},
-		{wire.Format12, Giver{guest, guest}, "0183800183800100018280010000"},
+		{wire.Format12, Giver{guest, guest}, "018380018380010001828001000000"},
 		{wire.Format12, Giver{gate, gate}, "0181800181800101056661726573000000"},
 	} {
 		if got := fmt.Sprintf("%x", Owners(gatesAndGuest(), c.format, c.giver)); got != c.want {

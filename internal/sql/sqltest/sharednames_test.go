@@ -233,6 +233,10 @@ func TestMemberOfAGroupTakesOnlyNamesThatItCouldHaveSent(t *testing.T) {
 		for _, format := range []wire.Format{wire.Format10, wire.Format11, wire.Format12} {
 			t.Run(fmt.Sprint(setUp, " in ", format), func(t *testing.T) {
 				s, _ := serverUpgrading(t, format, format)
+				want := want
+				if format < wire.Format12 { // Nothing says what it could write at the time.
+					want = spent
+				}
 				admin := s.connect("tidewater", "tidewater")
 				admin.must(`CREATE ROLE staff; CREATE USER gate IN ROLE staff; CREATE USER rival IN ROLE staff;
 					CREATE TABLE fares (); GRANT ALL ON fares TO gate; GRANT CREATE ON SCHEMA public TO rival`, setUp)
@@ -243,11 +247,45 @@ func TestMemberOfAGroupTakesOnlyNamesThatItCouldHaveSent(t *testing.T) {
 				}
 				rival.must("SET tidewater.next_name = declined")
 				rival.gives("SELECT 1 / count(*) FROM bait WHERE false", "ERROR 22012")
+				rival.must("REVOKE INSERT ON bait FROM staff; GRANT INSERT ON bait TO staff; CREATE TABLE junk (); DROP TABLE junk")
 				gate.charges("a", want)
 				gate.charges("declined", want)
 
 				admin.must("REASSIGN OWNED BY rival TO staff", "DROP OWNED BY rival", "DROP USER rival")
 				gate.charges("gone", spent) // Nobody can tell any more what it could write.
+			})
+		}
+	}
+}
+
+// These copies meet in 0.3.0, through the group.
+func TestMemberThatHasLostItsRightIsNoStranger(t *testing.T) {
+	const (
+		direct  = "GRANT INSERT ON fares TO blue"
+		definer = "CREATE FUNCTION tap() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'INSERT INTO fares DEFAULT VALUES';"
+		insert  = "INSERT INTO fares DEFAULT VALUES"
+	)
+	for _, c := range []struct{ right, request, loss string }{
+		{direct, insert, "REVOKE INSERT ON fares FROM blue"},
+		{"GRANT INSERT ON fares TO PUBLIC", insert, "REVOKE INSERT ON fares FROM PUBLIC"},
+		{"ALTER TABLE fares OWNER TO blue", insert, "ALTER TABLE fares OWNER TO green"},
+		{direct, insert, "ALTER TABLE fares RENAME TO former; CREATE TABLE fares (); GRANT INSERT ON fares TO green"},
+		{"ALTER USER blue SUPERUSER", insert, "ALTER USER blue NOSUPERUSER"},
+		{definer, "SELECT tap()", "DROP FUNCTION tap"},
+		{definer + "ALTER FUNCTION tap OWNER TO clerk; GRANT green TO clerk", "SELECT tap()", "REVOKE green FROM clerk"},
+		{definer + "ALTER FUNCTION tap OWNER TO clerk; ALTER TABLE fares OWNER TO clerk", "SELECT tap()", "DROP FUNCTION tap; REASSIGN OWNED BY clerk TO green; DROP ROLE clerk"},
+	} {
+		for _, from := range []wire.Format{wire.Format11, wire.Format12} {
+			t.Run(fmt.Sprint(c.loss, " from ", from), func(t *testing.T) {
+				s, finalize := serverUpgrading(t, from, wire.Format12)
+				admin := s.connect("tidewater", "tidewater")
+				admin.must(`CREATE ROLE staff; CREATE ROLE clerk; CREATE USER blue IN ROLE staff; CREATE USER green IN ROLE staff;
+					CREATE TABLE notes (); ALTER TABLE notes OWNER TO blue; GRANT INSERT ON notes TO staff;
+					CREATE TABLE fares (); GRANT INSERT ON fares TO green`, c.right)
+				s.connect("blue", "tidewater").must("SET tidewater.next_name = a", c.request)
+				admin.must(c.loss)
+				finalize()
+				s.connect("green", "tidewater").charges("a", spent)
 			})
 		}
 	}
