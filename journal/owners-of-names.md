@@ -143,6 +143,24 @@ The catalog of format 11 cannot have the spaces that a role has left, so [a move
 
 We had first taken the first three for all the options.
 
+## An empty cluster
+
+0.3.0 says `false` in a cluster in which nothing has been created, and some probes rely on that to see a commit. We [now say 57P03](bugs/outcome-false-before-a-restore.md), and looked for a rule that serves both.
+
+There is none. Take two new clusters, and ask each the same question as `tidewater`. A backup that has the name is about to be restored into one, and the other is being probed.
+Nothing of the backup has reached the first, so both are in one state and give one answer. The probe needs `false`, which is wrong in the first at the moment it is given.
+
+| rule | why not |
+| --- | --- |
+| say `false`, and have the restore refuse if the backup has that commit, as 0.3.0 does | it makes the answer true of this cluster only. The operator restores into another, where the client has leave to send its request again. And one early question costs the whole restore |
+| say `false`, and have the restore drop the name | its rows are restored, so the repeat charges twice |
+| say `false`, and have the restore drop the transaction | that loses a confirmed commit, and a backup does not tell which rows are whose |
+| say `false`, and then refuse every restore | as the first, and any probe bars the restore |
+| say NULL | most clients take it for `false` |
+| wait for a restore, or refuse only for the first minutes | a restore can begin at any time, so that is the first rule with a delay |
+| have the operator say that a restore is to come | a new option, and whoever forgets it has the bug |
+| **57P03 until something has been created** | we chose this. No request can have written a row there, so it breaks only a probe, and loudly |
+
 ## Where it is kept
 
 - **One key, and 42501 for a stranger.** A back office without its grant would fail loudly. But the error tells that the name has been used, and a stranger that comes first still takes it.

@@ -11,4 +11,4 @@
 
 **Fix.** Only a cluster that has never had a schema can be restored, and no transaction can have written a row there. So it forbids no name, and says 57P03. So does a named transaction that fails there, since its error would be final too.
 
-**Cost.** A question after a random name no longer serves to see whether an empty cluster commits. `lab up` did that, and now names a read.
+**Cost.** A question after a random name no longer serves to see whether an empty cluster commits. `lab up` did that, and now names a read. [No rule has both](../owners-of-names.md#an-empty-cluster).
