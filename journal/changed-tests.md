@@ -114,6 +114,12 @@ Each verdict is that of a tester who did not write the change.
 | the tests of expressions of an earlier release, and of numeric and unknown zones | no: an audit took the lists' place | they were weaker, and were **restored**. The later changes to the audit's tests have had no second reader |
 | `TestRerunsLogOnlySoManyLargeAnswers`, `TestBadSlotHidesNoVote`, `TestDrawBesideAWaitingMessageFollowsItsDraws` | the first and the last pinned what a tester showed to be a bug. The second follows the watermark's four slots, and leaves out [the two of its last write](bugs/torn-watermark-passes-for-damage.md) | no second reader yet |
 | the referee's run against PostgreSQL | no: the rule of names changed | **no**: it leaves out the judge of name spaces |
+| `TestCallOfAReadShowsNothingThatIsLost`, `TestCallOfAReadWritesNothing` | no: [no read's answer is logged](answers.md) | removed with their code |
+| `TestReadOfALoopEndsInTime` | no: the same | it is now `TestRepeatedReadEndsInTime` |
+| `TestIndexesThatIgnoreCaseAreSetAside`, `TestOnlyIndexesWithPatternsAreSetAside`, `TestEarlierReleaseIsTrustedOnlyForWhatHasNotChanged`, `TestAliasedRowChangesItsKeysOnlyWithItsIndexesSetAside` | no: an audit took the lists' place | removed with the lists. The audit has tests of its own |
+| `TestCallsOfABatchDoNotAllocate` | yes: the race detector has a `sync.Pool` drop items at random, and it failed 154 of 300 runs there | **yes**: it has the same limit, and runs only without the detector |
+| `TestFaultNearPeakKeepsThePromisedPause` | yes: [the simulator charged twice](bugs/fault-near-peak-leaves-a-backlog.md) for a packet that was sent again | **stricter** in what it asks, on a kinder model |
+| the tests of stretches | no: [rounds](rounds.md) took their place | they are those of rounds now |
 
 ## What is still weaker
 

@@ -233,3 +233,45 @@ The deciding thread was 99% busy. The host of the last two rows grew calmer from
 
 The fixes after 0.3.0 made a fare dearer, and [the unreleased speed work](the-base.md) has now been carried over. On 32 cores the deciding thread always finds a free core, and has others to help it.
 So one machine cannot answer this: do nine machines of four cores hold peak with 60 million cards for five minutes, and if not, what is full?
+
+### Before: the port alone
+
+This is d52fd370, with six generators, no TLS and calm hosts. The cards loaded in 84 s, and the adjudicator moved once meanwhile, as slower than its neighbours.
+
+| offered | committed | a request: p50, p99 at east | against the limit | µs a commit | audit |
+| --- | --- | --- | --- | --- | --- |
+| 150,000 a second for 60 s, on 30,000 connections | 149,000, none failed, **not held** | 161 and 449 ms; central's were 1,630 and 3,539 | 137 ms at the node, or twice the limit | 82, or twice the limit | passed |
+| the same for 30 s, on 48,000, while three machines were profiled at five times the rate | about 140,000, **not held** | rose to 5 and 10 s | | | none |
+
+The first of them:
+
+| % of its cores | computing | sending | for the disk | other programs | stolen | waiting for the disk | idle | threads that wait for a core | MB written a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 18 | 9 | 7 | 29 | 1 | 1 | 33 | 1.0 | 34 |
+| east-2 | 16 | 11 | 6 | 30 | 2 | 1 | 32 | 1.2 | 35 |
+| east-3 | 17 | 10 | 7 | 30 | 2 | 1 | 32 | 1.0 | 33 |
+| central-1 | 26 | 13 | 9 | 32 | 5 | 0 | 14 | 1.9 | 34 |
+| central-2 | 32 | 9 | 7 | 29 | 3 | 1 | 18 | 2.2 | 30 |
+| central-3 | 17 | 10 | 5 | 23 | 1 | 1 | 39 | 0.8 | 28 |
+| west-1 | 11 | 5 | 7 | 26 | 0 | 1 | 47 | 0.5 | 39 |
+| west-2 | 13 | 7 | 7 | 28 | 4 | 1 | 39 | 0.8 | 34 |
+| west-3 | 12 | 6 | 7 | 26 | 7 | 1 | 39 | 0.9 | 38 |
+
+| node | commits a second | refused | decided | misses | a commit: p50, p99 in ms | a sync | the frontier trails by: p50, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 23034 | 0 | 0 | 0 | 137, 241 | 1.1, 7.4 | 76, 137 |
+| east-2 | 22643 | 0 | 0 | 0 | 137, 244 | 1.4, 10.0 | 69, 102 |
+| east-3 | 21920 | 0 | 0 | 0 | 143, 244 | 1.6, 8.4 | 73, 116 |
+| central-1 | 14759 | 0 | 0 | 0 | 170, 323 | 3.0, 28.9 | 116, 182 |
+| central-2 | 17968 | 0 | 150115 | 40 | 147, 252 | 2.2, 23.6 | 114, 146 |
+| central-3 | 19716 | 0 | 0 | 0 | 139, 243 | 0.9, 7.1 | 105, 149 |
+| west-1 | 10183 | 0 | 0 | 0 | 172, 288 | 0.8, 5.1 | 88, 144 |
+| west-2 | 10120 | 0 | 0 | 0 | 172, 291 | 1.2, 7.4 | 85, 169 |
+| west-3 | 9726 | 0 | 0 | 0 | 179, 313 | 1.6, 11.8 | 89, 124 |
+
+82 µs a commit: store_merge 7.4, client_write 6.7, sessions 6.5, loop 6.2, adjudicator 5.4, send 5.3, client_read 4.7, receive 4.7, disk 4.6, scheduler 4.3, store_read 4.2, heirs 4.0, store_write 3.3, other 3.3, apply 2.0, gateway 1.8, frontier 1.7, voters 1.2, verify 1.0, collector 1.0, reactor 0.9, control 0.8, monitor 0.3, feeds 0.2
+
+**What it shows.**
+- **The deciding thread takes 5.1 µs a call, which is three quarters of a core, on a machine where two threads always wait for one.** No function has a tenth of that. Waits for memory have a quarter, and the table is full, so each new row evicts one.
+- **The last are central's clients.** A connection has one request at a time, so 30,000 carry peak only while a request takes under 180 ms. Central-1, which is an heir and sends the log to both other sites, took 170. The rest of their wait is a line at the client.
+- Merges are the largest stage, and reads with their sessions take 10.7 µs.
