@@ -20,6 +20,8 @@ We chose the second.
 | [a slower node never won a row](bugs/slower-node-never-wins-a-busy-row.md), [a large retry reserved a total](bugs/large-retry-reserves-a-hot-total.md) | |
 | [first transactions gave way to logins](bugs/first-transactions-give-way-to-logins.md), [returning clients counted as a surge](bugs/returning-clients-count-as-a-surge.md), and a part of [the lenient window](bugs/lenient-window-keeps-a-queue.md) | the last has been run only in the model |
 | [activity dropped a comment](bugs/activity-drops-a-leading-comment.md) | |
+| speed: [rounds](rounds.md), [fused programs](fused-programs.md), [cheap misses](misses.md), [merges in turns](merges.md), [the short hand-off](short-hand-off.md), [one budget](background-work.md), [the loop](cost-of-a-fare.md) and [the thread's priority](deciding-thread.md) | 63ebde95 and its neighbours. What it changed in format 11 needs 12 here. Those pages keep that tree's figures, and name commits that are lost |
+| the fixes that rest on that: [a backlog near peak](bugs/fault-near-peak-leaves-a-backlog.md), [a fail-over beside a copy](bugs/fail-over-waits-for-a-copy.md), [a cold adjudicator that is full](bugs/full-adjudicator-stays-cold.md) | |
 | two open bugs, with their tests: [a client that does not retry](bugs/client-that-does-not-retry-reserves-a-table.md), [a retry that blames a lock](bugs/retry-over-a-slow-link-blames-a-lock.md) | |
 
 Its fixes of names, streams, locks and the redo file were read, and those bugs were mended with the rest of their kinds.
@@ -28,7 +30,8 @@ Its fixes of names, streams, locks and the redo file were read, and those bugs w
 
 | what | where to begin | why |
 | --- | --- | --- |
-| speed: rounds in place of stretches, fused programs, batched misses, the stores' merges, the short hand-off, one budget for background work | its journal's `rounds`, `fused-programs`, `misses`, `merges`, `short-hand-off`, `deciding-thread` and `background-work` | it is yet to be carried over, with its changes of bytes in format 12 |
-| the fixes that rest on that: a backlog near peak, a fail-over beside a copy, a rolling restart, a cold adjudicator that is full, a standby that trades places | its `journal/bugs` | the last did not show here, in 24 timings of its test |
+| speed: forecasts for correlated subqueries, calls of functions whose rare branches need the gateway, and a faster load of dumps | its journal's `forecasts`, `unreached-branches` and `loading-a-dump` | they are not on the main job's path, and run through the planner with its features |
+| the loads `uuids` and `workload age` | its `harness/workload` | they are new tools |
+| a rolling restart that waits for a warm standby, and a standby that trades places | its `journal/bugs` and `control/heirs.go` | they belong with the other moves of roles, which are yet to be mended. The last did not show here, in 24 timings of its test |
 | features: `READ COMMITTED`, transaction ids, domains, composite types, row security, collations, inverted indexes, `bit`, `ctid`, client encodings, replication origins | its changelog | they wait for a release that adds features, and so do the fixes of their bugs |
 | the manual, reordered and shortened | its `docs` | it describes those features |
