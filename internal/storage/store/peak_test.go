@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"flag"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -81,15 +82,32 @@ func BenchmarkPeak(b *testing.B) {
 		f.write(12, accounts, f.random.IntN(2000))
 	})
 	b.ReportMetric(float64(written()-loaded)/float64(*peakCards*3/2), "B/fare")
-	get := func(present bool, table keys.Table, columns ...int) {
+	read := func(present bool, table keys.Table, columns ...int) {
 		f.keys = f.keys[:0]
 		if row, refusal := f.Get(f.key(table, columns...), f.Frontier()); refusal != Answered || (row.Value != nil) != present {
 			b.Fatalf("%v is %v (refusal %d)", columns, row, refusal)
 		}
 	}
 	const reads = 300_000
-	measure("ns/get", reads, func(int) { get(true, cards, f.random.IntN(*peakCards)) })
-	measure("ns/absent", reads, func(n int) { get(false, entries, f.random.IntN(*peakCards), -n-1) })
+	measure("ns/get", reads, func(int) { read(true, cards, f.random.IntN(*peakCards)) })
+	measure("ns/absent", reads, func(n int) { read(false, entries, f.random.IntN(*peakCards), -n-1) })
+	const fetched = 128
+	server, m := NewServer(f.env, f.Store), &getRequest{at: f.Frontier(), gets: make([]get, fetched)}
+	measure("ns/fetched", reads, func(n int) {
+		if m.gets[n%fetched] = (get{key: f.key(cards, f.random.IntN(*peakCards)), at: m.at}); n%fetched == fetched-1 {
+			server.Handle(cluster.Process{}, m)
+			f.env.Settle()
+			if reply := f.env.Take()[0].(*getReply); slices.ContainsFunc(reply.results, func(r result) bool { return r.value == nil }) {
+				b.Fatal("a card is missing")
+			}
+			f.keys = f.keys[:0]
+		}
+	})
+	measure("ns/packed", 400*4096, func(n int) {
+		if span := (keys.Span{Table: cards, Narrow: true, Bucket: keys.Bucket(n / 4096)}); n%4096 == 0 {
+			f.pack(&Scan{Span: span, Buckets: span.Buckets(), Limit: 4096}, f.Frontier())
+		}
+	})
 	measure("ns/scan", reads, func(int) {
 		f.keys = f.keys[:0]
 		card := f.key(entries, f.random.IntN(*peakCards))
