@@ -168,19 +168,20 @@ func (t *term) loadRows(now time.Duration) time.Duration {
 	return t.load(now)
 }
 
-// load takes a page if one is due, and asks for more. It returns how long it can go without being called again.
+// load takes the pages that are due, and asks for more. It returns how long it can go without being called again.
 func (a *Adjudicator) load(now time.Duration) time.Duration {
 	r := a.rows
 	if r == nil || len(r.paid)+len(r.arrived) == 0 {
 		return time.Second
 	}
-	if now >= r.nextPageAt && len(r.arrived) > 0 {
+	for now >= r.nextPageAt && len(r.arrived) > 0 {
 		page, began := r.arrived[0], a.env.Now()
 		r.arrived, r.awaited = slices.Delete(r.arrived, 0, 1), r.awaited-1
 		rows := a.takePage(page)
 		took := a.env.Now() - began
 		a.work.loading += took
-		r.nextPageAt = began + a.pageTime(max(took, time.Duration(rows)*leastRowTime))
+		// Pages keep their share of a thread whose turns are long, which is when it needs them most.
+		r.nextPageAt = max(r.nextPageAt, page.arrivedAt) + a.pageTime(max(took, time.Duration(rows)*leastRowTime))
 	}
 	for idle := 0; idle < len(r.paid) && r.awaited < pagesAtOnce; {
 		p := r.paid[0]
@@ -198,7 +199,7 @@ func (a *Adjudicator) load(now time.Duration) time.Duration {
 	return sweepEvery
 }
 
-// pageTime returns how long after it began the next page may be taken, if one has kept the thread for so long.
+// pageTime returns how long after it was due the next page may be taken, if one has kept the thread for so long.
 func (a *Adjudicator) pageTime(took time.Duration) time.Duration {
 	atFullSpeed := time.Duration(float64(took) / max(usedPart*(1-a.work.share), leastPart))
 	if a.term != nil {

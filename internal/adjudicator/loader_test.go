@@ -2,12 +2,15 @@ package adjudicator
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/adjudicator/rowtable"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/outline"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 func risingKey(n uint64) keys.Key {
@@ -95,5 +98,20 @@ func TestLoadingTakesWhatDecidingLeaves(t *testing.T) {
 		if part := float64(took) / float64(a.pageTime(took)); part > 1-a.work.share {
 			t.Errorf("it takes %.2f of a thread that is %.2f busy", part, a.work.share)
 		}
+	}
+}
+
+func TestPagesKeepTheirShareOfLongTurns(t *testing.T) {
+	a := newHeir(t)
+	a.term, a.work.share = new(term), 1
+	p := a.rows.pass(purpose{FilterID: rowtable.FilterID{Table: keys.FirstUserTable}})
+	p.scan = &scan{step: byBucket, left: keys.All, notBefore: time.Hour}
+	rows := slices.Repeat([]recent.Row{{Key: risingKey(1), Value: []byte{1}}}, pageRows)
+	for range pagesAtOnce {
+		a.rows.arrived = append(a.rows.arrived, &page{Read: store.Read{Scan: new(store.Scan), Pages: []store.Page{{Rows: rows}}}, pass: p, of: p.scan})
+	}
+	a.rows.awaited = pagesAtOnce
+	if a.load(3 * a.pageTime(pageRows*leastRowTime)); a.rows.awaited != pagesAtOnce-4 {
+		t.Errorf("%d pages are left, after a turn in which three more than the first fell due", a.rows.awaited)
 	}
 }

@@ -39,8 +39,9 @@ type scan struct {
 // page is a read for a scan.
 type page struct {
 	store.Read
-	pass *pass
-	of   *scan
+	pass      *pass
+	of        *scan
+	arrivedAt time.Duration
 }
 
 // takes reports whether a shortcut that came with format 12 may be taken.
@@ -67,7 +68,7 @@ func (a *Adjudicator) askForPage(p *pass) bool {
 		return false
 	}
 	q := &store.Scan{Span: keys.Span{Table: p.Table}, Buckets: s.left, Limit: a.RowLimits.PageRows}
-	next := &page{store.Read{Scan: q}, p, s}
+	next := &page{Read: store.Read{Scan: q}, pass: p, of: s}
 	switch s.step {
 	case outlining:
 		next.Form = store.Outlined
@@ -82,7 +83,7 @@ func (a *Adjudicator) askForPage(p *pass) bool {
 	}
 	s.awaited = s.awaited.Union(q.Buckets)
 	r.awaited++
-	a.readForRows(&next.Read, func() { r.arrived = append(r.arrived, next) })
+	a.readForRows(&next.Read, func() { next.arrivedAt, r.arrived = a.env.Now(), append(r.arrived, next) })
 	return true
 }
 
