@@ -1,8 +1,6 @@
 package rowtable
 
 import (
-	"runtime"
-
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
@@ -66,17 +64,11 @@ func (t *Table) Preload(rows []recent.Row, at clock.Timestamp) bool {
 
 // hashSome returns the hashes of the first rows' keys, and takes their slots' cache misses. Few of them have a record.
 func (t *Table) hashSome(rows []recent.Row, room *[warmAtOnce]uint64) []uint64 {
-	const usualProbes = 6
-	hashes, sum := room[:min(warmAtOnce, len(rows))], slot(0)
+	hashes := room[:min(warmAtOnce, len(rows))]
 	for i := range hashes {
 		hashes[i] = rows[i].Key.Hash()
 	}
-	for _, hash := range hashes {
-		slots := t.index.part(hash).slots
-		mask := uint64(len(slots) - 1)
-		sum += slots[hash&mask] + slots[(hash+usualProbes)&mask]
-	}
-	runtime.KeepAlive(sum)
+	t.index.warmToChange(hashes)
 	return hashes
 }
 

@@ -3,6 +3,7 @@ package rowtable
 import (
 	"math"
 	"math/bits"
+	"runtime"
 
 	"tidewater/internal/base/prefetch"
 )
@@ -115,6 +116,18 @@ func (x *index) likelyPlace(hash uint64) int {
 	return 0
 }
 
+// warmToChange takes the cache misses of adding or removing some hashes. Both go on to the next free slot, which is often in the next line.
+func (x *index) warmToChange(hashes []uint64) {
+	const usualSteps = 7
+	var sum slot
+	for _, hash := range hashes {
+		slots := x.part(hash).slots
+		mask := uint64(len(slots) - 1)
+		sum += slots[hash&mask] + slots[(hash+usualSteps)&mask]
+	}
+	runtime.KeepAlive(sum)
+}
+
 // search returns where a slot is, or with 0 the first free one, from where a tag belongs.
 func (p *part) search(tag uint64, wanted slot) uint64 {
 	mask := uint64(len(p.slots) - 1)
@@ -201,9 +214,11 @@ func (x *index) remove(hash uint64, place int) {
 	p := x.part(hash)
 	mask, gap := uint64(len(p.slots)-1), p.search(tagOf(hash), slotOf(hash, place))
 	for i := (gap + 1) & mask; p.slots[i] != 0; i = (i + 1) & mask {
-		if (i-p.slots[i].tag())&mask >= (i-gap)&mask {
-			p.slots[gap], gap = p.slots[i], i
-		}
+		// Each is copied to the gap, which moves on only if the slot may lie there. A branch would be mispredicted half of the time.
+		s := p.slots[i]
+		p.slots[gap] = s
+		_, stays := bits.Sub64((i-s.tag())&mask, (i-gap)&mask, 0)
+		gap = i ^ (i^gap)&-stays
 	}
 	p.slots[gap] = 0
 	p.count--

@@ -157,9 +157,7 @@ func (t *Table) recycle(from, to queueID, enough uint8) {
 	for _, r := range records(t.scratch) {
 		t.hashes = append(t.hashes, r.key().Hash())
 	}
-	for _, hash := range t.hashes {
-		t.warmed += uint64(t.index.first(hash))
-	}
+	t.index.warmToChange(t.hashes)
 	hashes := t.hashes
 	for offset, r := range records(t.scratch) {
 		hash, place := hashes[0], number*t.segmentBytes+offset

@@ -61,8 +61,6 @@ type Table struct {
 
 	evicted uint64
 	hashes  []uint64
-	// warmed keeps the compiler from dropping recycle's reads ahead.
-	warmed uint64
 }
 
 // New returns a table that will be shown every write above a timestamp, and takes at most so many bytes. It takes them as it fills.
