@@ -78,12 +78,28 @@ func (w *Write) DecodeAt(data []byte, at int) int {
 		changed, at = wire.IntAt(data, at)
 		w.Op, w.Changed = Update, ColumnMask(changed)
 	}
-	w.Key, at = wire.BytesAt(data, at)
-	w.Value, at = wire.BytesAt(data, at)
+	if keyEnd, end := shortEnds(data, at); end > 0 {
+		w.Key, w.Value, at = data[at+1:keyEnd:keyEnd], data[keyEnd+1:end:end], end
+	} else {
+		w.Key, at = wire.BytesAt(data, at)
+		w.Value, at = wire.BytesAt(data, at)
+	}
 	if !w.IsWellFormed() {
 		return wire.Bad
 	}
 	return at
+}
+
+// shortEnds returns where a key and its value end, if both are there and have up to maxShort bytes. Otherwise it returns zeros.
+func shortEnds(data []byte, at int) (keyEnd, end int) {
+	if uint(at) < uint(len(data)) && data[at]-1 <= maxShort {
+		if keyEnd = at + int(data[at]); keyEnd < len(data) && data[keyEnd]-1 <= maxShort {
+			if end = keyEnd + int(data[keyEnd]); end <= len(data) {
+				return keyEnd, end
+			}
+		}
+	}
+	return 0, 0
 }
 
 // IsWellFormed reports whether the write can be decoded once it has been encoded.

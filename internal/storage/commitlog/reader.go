@@ -5,8 +5,7 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// Reader decodes commits one at a time, into the same memory. An entry's worth of structs would be three times its size, and not in
-// the processor's cache, so to decode an entry twice this way costs less than to keep them.
+// Reader decodes commits one at a time, into the same memory.
 type Reader struct {
 	// Commit is the one that was read last. It points into the data, and its list of writes lasts until the next.
 	Commit Commit
@@ -36,9 +35,6 @@ func (r *Reader) Next() bool {
 	return r.at != wire.Bad
 }
 
-// Rest returns the commits that have yet to be read.
-func (r *Reader) Rest() []byte { return r.data[max(r.at, 0):] }
-
 // Err reports whether Next has met malformed data.
 func (r *Reader) Err() error {
 	if r.at == wire.Bad {
@@ -47,21 +43,37 @@ func (r *Reader) Err() error {
 	return nil
 }
 
+// Room has the lists of writes of commits that are decoded to be kept. They go to a few allocations, each for about as many as are left.
+type Room struct{ writes []keys.Write }
+
+// Decode reads the commit at a place in data, which it points into, and returns the next place, or wire.Bad.
+func (r *Room) Decode(c *Commit, data []byte, at int) int {
+	const leastRoom, mostRoom, smallWrite = 4, 8 << 10, 32
+	if cap(r.writes)-len(r.writes) < leastRoom {
+		r.writes = make([]keys.Write, 0, min(max((len(data)-at)/smallWrite+leastRoom, 2*len(r.writes)), mostRoom))
+	}
+	used := len(r.writes)
+	c.Writes = r.writes[used:]
+	at = c.decode(data, at)
+	if n := len(c.Writes); used+n <= cap(r.writes) {
+		c.Writes, r.writes = c.Writes[:n:n], r.writes[:used+n]
+	}
+	return at
+}
+
+// Reuse says that no list is needed any more.
+func (r *Room) Reuse() {
+	clear(r.writes)
+	r.writes = r.writes[:0]
+}
+
 // DecodeCommits appends the commits in data, which they point into.
 func DecodeCommits(commits []Commit, data []byte) ([]Commit, error) {
-	// The writes go to a few allocations, each for about as many as are left.
-	const leastRoom, mostRoom, smallWrite = 4, 8 << 10, 32
-	var room []keys.Write
+	var room Room
 	for at := 0; at < len(data); {
-		if len(room) < leastRoom {
-			room = make([]keys.Write, min((len(data)-at)/smallWrite+leastRoom, mostRoom))
-		}
-		commit := Commit{Writes: room[:0]}
-		if at = commit.decode(data, at); at == wire.Bad {
+		var commit Commit
+		if at = room.Decode(&commit, data, at); at == wire.Bad {
 			return commits, wire.ErrMalformed
-		}
-		if n := len(commit.Writes); n <= len(room) {
-			commit.Writes, room = commit.Writes[:n:n], room[n:]
 		}
 		commits = append(commits, commit)
 	}

@@ -64,9 +64,6 @@ type Follower struct {
 	// fromTheStart says that the store was empty when the process began, and has skipped no commits since.
 	fromTheStart bool
 
-	// outcomes is room for the next ones.
-	outcomes []commitlog.Commit
-
 	search      gapSearch
 	punctuality punctuality
 	replay      replayPace
@@ -222,11 +219,11 @@ func (f *Follower) advance() (linked bool) {
 		frontier = min(frontier, s.closed)
 	}
 	for _, s := range f.sources {
-		if len(s.links) > 0 && s.links[0] <= frontier {
+		if links := s.pending.links; len(links) > 0 && links[0] <= frontier {
 			if !f.store.Steady() {
 				return false
 			}
-			frontier, s.links, linked = s.links[0], s.links[1:], true // Only an epoch with one log has any.
+			frontier, s.pending.links, linked = links[0], links[1:], true // Only an epoch with one log has any.
 		}
 	}
 	if len(f.sources) == 0 || frontier <= f.store.Frontier() {
@@ -240,25 +237,19 @@ func (f *Follower) advance() (linked bool) {
 	f.store.SetEpoch(f.following.Number, f.following.Founder)
 	covered, writes := frontier.Sub(f.store.Frontier()), 0
 	f.store.Advance(frontier, func(apply func(clock.Timestamp, []keys.Write)) {
-		for {
-			var first *source
-			for _, s := range f.sources {
-				if c := s.next(); c != nil && c.Timestamp <= frontier && (first == nil || c.Timestamp < first.next().Timestamp) {
-					first = s
+		for commits := f.takeNext(frontier); len(commits) > 0; commits = f.takeNext(frontier) {
+			for i := range commits {
+				c := &commits[i]
+				apply(c.at, c.writes)
+				if writes += len(c.writes); c.outcome != nil {
+					news.Outcomes = append(news.Outcomes, c.outcome)
 				}
 			}
-			if first == nil {
-				return
-			}
-			c := first.next()
-			apply(c.Timestamp, c.Writes)
-			writes += len(c.Writes)
-			if c.Origin == f.board.Self.Boot {
-				news.Outcomes = append(news.Outcomes, f.keep(c))
-			}
-			first.pop()
 		}
 	})
+	for _, s := range f.sources {
+		s.noteApplied(frontier)
+	}
 	f.replay.charge(covered, writes, f.env.Now())
 	f.board.Clock.Observe(frontier)
 	f.publish()
@@ -271,16 +262,17 @@ func (f *Follower) advance() (linked bool) {
 	return linked
 }
 
-// keep returns a copy of a commit without its writes, whose memory the next takes. Several copies share an allocation.
-func (f *Follower) keep(c *commitlog.Commit) *commitlog.Commit {
-	const together = 16
-	if len(f.outcomes) == 0 {
-		f.outcomes = make([]commitlog.Commit, together)
+// takeNext returns the earliest commits up to a timestamp, as far as they are of one log.
+func (f *Follower) takeNext(through clock.Timestamp) []pendingCommit {
+	first := &f.sources[0].pending
+	for _, s := range f.sources[1:] {
+		later := &s.pending
+		if later.next() < first.next() {
+			first, later = later, first
+		}
+		through = min(through, later.next())
 	}
-	kept := &f.outcomes[0]
-	*kept, f.outcomes = *c, f.outcomes[1:]
-	kept.Writes = nil
-	return kept
+	return first.take(through)
 }
 
 func (f *Follower) publish() {

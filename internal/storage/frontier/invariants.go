@@ -5,7 +5,6 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/storage/commitlog"
 )
 
 // Invariants implements actor.Checked.
@@ -49,21 +48,14 @@ func (s *source) check(frontier, closedBefore clock.Timestamp) error {
 		return fmt.Errorf("remembers %d subscriptions", len(s.ids))
 	}
 	last := frontier
-	for i, feed := range s.pending {
-		commits, err := commitlog.DecodeCommits(nil, feed.commits)
-		if i == 0 {
-			commits, err = commitlog.DecodeCommits([]commitlog.Commit{*s.next()}, s.reader.Rest())
+	for _, c := range s.pending.all() {
+		if c.at <= last || c.at > s.closed {
+			return fmt.Errorf("has a commit at %d to apply after %d, and is closed at %d", c.at, last, s.closed)
 		}
-		if len(commits) == 0 || err != nil {
-			return fmt.Errorf("keeps a feed that is used up or malformed")
-		}
-		for i := range commits {
-			at := commits[i].Timestamp
-			if at <= last || at > s.closed {
-				return fmt.Errorf("has a commit at %d to apply after %d, and is closed at %d", at, last, s.closed)
-			}
-			last = at
-		}
+		last = c.at
+	}
+	if n := len(s.feeds); (n == 0) != s.pending.empty() || n > 0 && (s.feeds[0].last <= frontier || s.feeds[n-1].last != last) {
+		return fmt.Errorf("keeps a feed that is used up, or commits of none")
 	}
 	return nil
 }

@@ -7,8 +7,6 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/staged"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
@@ -39,12 +37,9 @@ type source struct {
 	// closed is the timestamp up to which the log has arrived. Invariant: it never falls, and is
 	// never below the frontier.
 	closed clock.Timestamp
-	// pending are the feeds whose commits are not all applied, oldest first.
-	pending []pendingFeed
-	// links are the timestamps of those of their commits that link a stage.
-	links []clock.Timestamp
-	// reader has the first commit that is not applied, which is of the first pending feed. surveyor is for each feed as it comes.
-	reader, surveyor commitlog.Reader
+	// pending are its commits above the frontier, and feeds those that brought them, oldest first.
+	pending pending
+	feeds   []pendingFeed
 
 	// id is the subscription's, or 0 if there is none.
 	id     uint64
@@ -74,8 +69,8 @@ type source struct {
 type pendingFeed struct {
 	id   uint64
 	size int64
-	// commits are encoded, and known to be well formed.
-	commits []byte
+	// last is the timestamp of its last commit.
+	last clock.Timestamp
 }
 
 // receive takes a feed of the current subscription or a former one. On a narrow link a subscription is
@@ -95,8 +90,13 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 		}
 		return
 	}
-	found, err := s.survey(m)
-	if err != nil || m.After > s.closed || m.Through < m.After {
+	var tables []commitlog.TableWrites
+	var err error
+	before, follows := len(s.pending.all()), m.After <= s.closed && m.After <= m.Through
+	if follows {
+		tables, err = s.pending.add(m.Commits, s.closed, f.board.Self.Boot)
+	}
+	if !follows || err != nil {
 		if current {
 			f.unsubscribe(s) // A feed was lost. Ask again from where we are.
 		}
@@ -105,13 +105,11 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	if from == s.holder || m.Through > s.closed {
 		s.heard = f.env.Now()
 	}
-	for _, t := range found.tables {
+	for _, t := range append(tables, m.Tables...) {
 		f.written.Note(t.Table, t.Changed, m.Through)
 	}
-	if s.links = append(s.links, found.links...); len(found.fresh) > 0 {
-		if s.pending = append(s.pending, pendingFeed{m.ID, int64(len(m.Commits)), found.fresh}); len(s.pending) == 1 {
-			s.beginFeed()
-		}
+	if all := s.pending.all(); len(all) > before {
+		s.feeds = append(s.feeds, pendingFeed{m.ID, int64(len(m.Commits)), all[len(all)-1].at})
 	} else if current {
 		s.consumed += int64(len(m.Commits))
 	}
@@ -124,69 +122,16 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	}
 }
 
-// findings are what must be known of a feed before any of it is applied.
-type findings struct {
-	// tables are those that it has written or dropped.
-	tables []commitlog.TableWrites
-	// fresh are its commits that had not arrived yet, and links the timestamps of those of them that link a stage.
-	fresh []byte
-	links []clock.Timestamp
-}
-
-func (s *source) survey(m *commitlog.Feed) (findings, error) {
-	found := findings{fresh: m.Commits}
-	var tables commitlog.TableList
-	in := &s.surveyor
-	defer in.Reset(nil)
-	for in.Reset(m.Commits); in.Next(); {
-		c := &in.Commit
-		tables.Note(c.Writes)
-		if c.Timestamp <= s.closed {
-			found.fresh = in.Rest()
-		} else if link := staged.LinkIn(c.Writes); link != nil {
-			found.links = append(found.links, c.Timestamp)
-			for _, table := range link.Tables {
-				found.tables = append(found.tables, commitlog.TableWrites{Table: table.ID, Changed: table.Changed})
-			}
-		}
-		for i := range c.Writes {
-			// The stores discard its rows, so a later read finds none, and that must not be taken for what an earlier snapshot has.
-			if table, dropped := c.Writes[i].Key.DroppedTable(); dropped {
-				found.tables = append(found.tables, commitlog.TableWrites{Table: table, Changed: keys.Whole})
-			}
+// noteApplied follows an advance of the frontier.
+func (s *source) noteApplied(frontier clock.Timestamp) {
+	used := 0
+	for ; used < len(s.feeds) && s.feeds[used].last <= frontier; used++ {
+		if feed := &s.feeds[used]; feed.id == s.id {
+			s.consumed += feed.size
 		}
 	}
-	found.tables = slices.Concat(found.tables, tables.List, m.Tables)
-	return found, in.Err()
-}
-
-// next returns the first commit that has not been applied, or nil. It lasts until pop.
-func (s *source) next() *commitlog.Commit {
-	if len(s.pending) == 0 {
-		return nil
-	}
-	return &s.reader.Commit
-}
-
-func (s *source) pop() {
-	if s.reader.Next() {
-		return
-	}
-	if feed := &s.pending[0]; feed.id == s.id {
-		s.consumed += feed.size
-	}
-	s.pending[0], s.pending = pendingFeed{}, s.pending[1:]
-	s.beginFeed()
-}
-
-// beginFeed turns to the first pending feed, if there is any.
-func (s *source) beginFeed() {
-	if len(s.pending) == 0 {
-		s.reader.Reset(nil)
-		return
-	}
-	s.reader.Reset(s.pending[0].commits)
-	s.reader.Next()
+	s.feeds = slices.Delete(s.feeds, 0, used)
+	s.pending.release()
 }
 
 func (f *Follower) unsubscribe(s *source) {
@@ -208,7 +153,7 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 	}
 	if s.id != 0 {
 		holder := view.Peer(s.holder)
-		if s.closed > f.store.Frontier() && len(s.pending) > 0 {
+		if s.closed > f.store.Frontier() && !s.pending.empty() {
 			s.heard = now // Its window may be full, and we are not waiting for it.
 		}
 		switch {
@@ -225,14 +170,14 @@ func (f *Follower) tend(s *source, view *cluster.View, now time.Duration) {
 		}
 	}
 	// A new subscription has a new window, so it waits until the old one's commits have been used.
-	if s.id == 0 && (len(s.pending) == 0 || s.closed == f.store.Frontier()) {
+	if s.id == 0 && (s.pending.empty() || s.closed == f.store.Frontier()) {
 		f.subscribe(s, view, now)
 	}
 }
 
 // hasRunDry reports whether feeds have stopped, and their holder has yet to hear that all are used. One that has sent a backlog waits for that.
 func (s *source) hasRunDry(now time.Duration) bool {
-	return s.consumed > s.reported && len(s.pending) == 0 && now > s.heard+retryPause
+	return s.consumed > s.reported && s.pending.empty() && now > s.heard+retryPause
 }
 
 func (s *source) noteTrickle(m *transport.Trickling, view *cluster.View, now time.Duration) {
