@@ -254,7 +254,7 @@ var bugs = []bug{
 		{"storage/store/copy.go", "if m.at < horizon(c.store.Frontier()) {", "if false {"},
 	}},
 	{name: "names-go-by-the-cluster-time", edits: []edit{
-		{"storage/store/writer.go", "int64(running), row.Key", "int64(row.Version), row.Key"},
+		{"storage/store/writer.go", "int64(running), key", "int64(parseRow(key, value).Version), key"},
 		{"storage/store/writer.go", "int64(running-life))", "int64(frontier.Add(-life)))"},
 	}},
 	{name: "history-goes-by-the-own-file", edits: []edit{

@@ -20,6 +20,9 @@ func (s *Set) Remove(b Bucket) { s[b/64] &^= 1 << (b % 64) }
 // Has reports whether b is in the set.
 func (s Set) Has(b Bucket) bool { return s[b/64]&(1<<(b%64)) != 0 }
 
+// HasKey is Has for a key's bucket. It spares the loops of every commit a copy of the set.
+func (s *Set) HasKey(k Key) bool { return s[k[0]/64]&(1<<(k[0]%64)) != 0 }
+
 // Empty reports whether the set has no bucket.
 func (s Set) Empty() bool { return s == Set{} }
 

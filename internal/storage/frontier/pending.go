@@ -50,8 +50,10 @@ func (p *pending) add(feed []byte, after clock.Timestamp, self cluster.Boot) ([]
 			continue
 		}
 		tables.Note(c.Writes)
-		if p.commits = append(p.commits, pendingCommit{at: c.Timestamp, writes: c.Writes}); c.Origin == self {
-			p.commits[len(p.commits)-1].outcome = p.keep(&c)
+		p.commits = append(p.commits, pendingCommit{})
+		added := &p.commits[len(p.commits)-1]
+		if added.at, added.writes = c.Timestamp, c.Writes; c.Origin == self {
+			added.outcome = p.keep(&c)
 		}
 	}
 	if slices.ContainsFunc(tables.List, func(t commitlog.TableWrites) bool { return t.Table == keys.EndingTable || t.Table == keys.DroppedTable }) {

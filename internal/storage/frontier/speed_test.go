@@ -31,24 +31,24 @@ const faresInAFeed, feedEvery = 600, 4 * time.Millisecond
 
 func (f *fareFeeds) next() *commitlog.Feed {
 	const cards, entries, accounts = keys.FirstUserTable, keys.FirstUserTable + 1, keys.FirstUserTable + 2
-	number := func(n uint64, size int) []byte {
-		return append([]byte{byte(0xf0 + size)}, binary.BigEndian.AppendUint64(nil, n)[8-size:]...)
+	var room, value [128]byte
+	number := func(dst []byte, n uint64, size int) []byte {
+		return binary.BigEndian.AppendUint64(append(dst, byte(0xf0+size)), n<<(64-8*size))[:len(dst)+1+size]
 	}
 	m := &commitlog.Feed{After: f.through, Through: f.through.Add(feedEvery), Raw: true}
-	var value [32]byte
+	out, c := wire.Encoder(make([]byte, 0, 128*faresInAFeed)), commitlog.Commit{Format: wire.Format11, Wrote: true, Reruns: 1, Answer: value[:12]}
 	for n := range faresInAFeed {
 		f.fares++
-		at, card, gateway := m.After+clock.Timestamp(n+1), number(f.random.Uint64N(60e6), 4), f.random.Uint64N(9)
-		m.Commits = wire.Append(m.Commits, &commitlog.Commit{
-			Format: wire.Format11, Timestamp: at, Start: at.Add(-time.Duration(f.random.IntN(60e6))), Wrote: true,
-			Origin: cluster.Boot(1 + gateway), Request: f.fares / 9, Reruns: 1, Answer: value[:12],
-			Writes: []keys.Write{
-				{Op: keys.Update, Key: keys.Append(nil, cards, card), Value: value[:9+f.random.IntN(2)], Changed: keys.Column(1)},
-				{Op: keys.Insert, Key: append(keys.Append(nil, entries, card), number(gateway<<40+f.fares, 6)...), Value: value[:20+f.random.IntN(2)]},
-				{Op: keys.Update, Key: keys.Append(nil, accounts, number(f.random.Uint64N(2000), 2)), Value: value[:6], Changed: keys.Column(1)},
-			},
-		})
+		card, account, gateway := number(room[:0], f.random.Uint64N(60e6), 4), number(room[16:16], f.random.Uint64N(2000), 2), f.random.Uint64N(9)
+		c.Timestamp, c.Origin, c.Request = m.After+clock.Timestamp(n+1), cluster.Boot(1+gateway), f.fares/9
+		c.Start = c.Timestamp.Add(-time.Duration(f.random.IntN(60e6)))
+		c.Writes = append(c.Writes[:0],
+			keys.Write{Op: keys.Update, Key: keys.Append(room[32:32], cards, card), Value: value[:9+f.random.IntN(2)], Changed: keys.Column(1)},
+			keys.Write{Op: keys.Insert, Key: number(keys.Append(room[64:64], entries, card), gateway<<40+f.fares, 6), Value: value[:20+f.random.IntN(2)]},
+			keys.Write{Op: keys.Update, Key: keys.Append(room[96:96], accounts, account), Value: value[:6], Changed: keys.Column(1)})
+		c.Fields(&out)
 	}
+	m.Commits = out.Buffer()
 	f.through = m.Through
 	return m
 }

@@ -83,11 +83,14 @@ func (b *Batch) key(c change) []byte { return b.data[c.at : c.at+int(c.keyLen)] 
 
 func (b *Batch) add(key, value []byte, valueLen int) {
 	c := change{len(b.data), int32(len(key)), int32(valueLen)}
-	b.data = append(append(b.data, key...), value...)
+	last := len(b.rising) - 1
+	rises := last < 0 || bytes.Compare(b.key(b.rising[last]), key) < 0
+	b.data = append(b.data, key...)
+	b.data = append(b.data, value...)
 	if b.removes(c) {
 		b.removals++
 	}
-	if last := len(b.rising) - 1; last < 0 || bytes.Compare(b.key(b.rising[last]), key) < 0 {
+	if rises {
 		b.rising = append(b.rising, c)
 	} else {
 		// Either may be the one that is out of place. Taking both keeps one high key from making strays of all that follow.
@@ -104,24 +107,37 @@ func (b *Batch) sorted() []change {
 		return cmp.Compare(y.at, x.at)
 	}
 	slices.SortFunc(b.strays, compare)
-	// The strays are merged in from the end, where of two changes to a key the later takes the earlier's place.
-	i, j := len(b.rising)-1, len(b.strays)-1
-	b.rising = append(b.rising, b.strays...)
+	strays := slices.CompactFunc(b.strays, func(x, y change) bool { return bytes.Equal(b.key(x), b.key(y)) })
+	// The strays are merged in from the end. Of two changes to a key only the later stays.
+	left := len(b.rising)
+	b.rising = append(b.rising, strays...)
 	all, first := b.rising, len(b.rising)
-	for nearStray := false; i >= 0 || j >= 0; {
-		var c change
-		isStray := i < 0 || j >= 0 && compare(b.strays[j], all[i]) > 0
-		if isStray {
-			c, j = b.strays[j], j-1
-		} else {
-			c, i = all[i], i-1
+	for _, c := range slices.Backward(strays) {
+		above := b.firstAbove(all[:left], b.key(c))
+		first -= copy(all[first-(left-above):], all[above:left])
+		if left = above; left > 0 && bytes.Equal(b.key(all[left-1]), b.key(c)) {
+			if left--; all[left].at > c.at {
+				c = all[left]
+			}
 		}
-		if first == len(all) || !isStray && !nearStray || !bytes.Equal(b.key(c), b.key(all[first])) {
-			first--
-		}
-		all[first], nearStray = c, isStray
+		first--
+		all[first] = c
 	}
-	return b.withoutRanges(all[first:])
+	if first > left {
+		copy(all[first-left:], all[:left])
+	}
+	return b.withoutRanges(all[first-left:])
+}
+
+// firstAbove returns the place of the first change whose key is above another. It is quick if that is near the end.
+func (b *Batch) firstAbove(rising []change, key []byte) int {
+	isAbove := func(i int) bool { return bytes.Compare(b.key(rising[i]), key) > 0 }
+	step := 1
+	for step <= len(rising) && isAbove(len(rising)-step) {
+		step *= 2
+	}
+	from, to := max(len(rising)-step+1, 0), len(rising)-step/2
+	return from + sort.Search(to-from, func(i int) bool { return isAbove(from + i) })
 }
 
 func (b *Batch) withoutRanges(changes []change) []change {
@@ -157,20 +173,21 @@ func (b *Batch) spans() (spans []span) {
 // write returns the slices of the batch's run.
 func (b *Batch) write(changes []change) (written []slice, _ error) {
 	w := b.writer
-	var prefix []byte
+	var e entry
 	for i, c := range changes {
-		e := entry{key: b.key(c)}
-		for b.lostBefore(e.key) {
+		key := b.key(c)
+		for b.lostBefore(key) {
 			written = append(written, b.takeLost())
 		}
-		if c.valueLen >= 0 {
+		// If the key lacks the prefix of the one before, no part that the two share is one.
+		common := commonPrefix(e.key, key)
+		if e.prefix == 0 || common < int(e.prefix) {
+			e.prefix = uint8(b.db.Prefix(key, common))
+		}
+		if e.key, e.value = key, nil; c.valueLen >= 0 {
 			e.value = b.data[c.at+int(c.keyLen):][:c.valueLen]
 		}
-		if len(prefix) == 0 || !bytes.HasPrefix(e.key, prefix) {
-			prefix = e.key[:b.db.Prefix(e.key)]
-		}
-		e.prefix = uint8(len(prefix))
-		if w.add(&e); !w.full() && i < len(changes)-1 && !b.lostBefore(b.key(changes[i+1])) {
+		if w.add(&e, common); !w.full() && i < len(changes)-1 && (len(b.lost) == 0 || !b.lostBefore(b.key(changes[i+1]))) {
 			continue
 		}
 		s, err := w.finish()

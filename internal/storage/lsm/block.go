@@ -123,7 +123,7 @@ func (c *blockCursor) forward() bool {
 	c.prefix, c.key, c.value, c.next = c.data[start-1], appendShort(c.key[:shared], c.data[start:start+rest]), nil, start+rest
 	if value > 0 {
 		end := c.next + value - 1
-		c.value, c.next = c.data[c.next:end:end], end
+		c.value, c.next = c.data[c.next:end], end
 	}
 	return true
 }

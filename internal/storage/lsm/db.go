@@ -31,8 +31,8 @@ type Options struct {
 	// TableBytes is the size at which a table ends, and so the step by which merges take and free room. It is at most 1 GiB.
 	TableBytes int64
 	// Prefix returns the length of the part of a key that short ranges fix, up to 255, or 0. It must give the same for all keys
-	// that begin with that part, and is part of the format.
-	Prefix func(key []byte) int
+	// that begin with that part, and is part of the format. It is told of a length that the part, if there is one, exceeds.
+	Prefix func(key []byte, longerThan int) int
 	// TombstoneBytes is the length of the values by which the caller records a deletion. It only schedules.
 	TombstoneBytes int
 	// SectionBytes is how many of a key's first bytes, at most 8, say to which section it belongs. A merge gives a large section tables of

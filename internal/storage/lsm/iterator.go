@@ -8,7 +8,7 @@ import (
 
 // Iterator walks a Snapshot: by First and Next, or by Last and Prev. Key and Value last until it moves.
 type Iterator struct {
-	prefixOf func([]byte) int
+	prefixOf func([]byte, int) int
 	bounds   span
 	// narrow says that all keys within the bounds have one prefix, whose hash is prefixHash.
 	narrow     bool
@@ -51,7 +51,7 @@ func (s *Snapshot) Iterate(start, end []byte) *Iterator {
 	return it
 }
 
-func (it *Iterator) open(runs []*run, prefixOf func([]byte) int) {
+func (it *Iterator) open(runs []*run, prefixOf func([]byte, int) int) {
 	it.runs, it.prefixOf, it.cursors = runs, prefixOf, slices.Grow(it.cursors[:0], len(runs))[:len(runs)]
 	for i, r := range runs {
 		it.cursors[i].run, it.cursors[i].age = r, i
@@ -69,7 +69,7 @@ func (it *Iterator) SetBounds(start, end []byte) {
 			fixed++
 		}
 	}
-	prefix := it.prefixOf(start[:fixed])
+	prefix := it.prefixOf(start[:fixed], 0)
 	if it.narrow = prefix > 0; it.narrow {
 		it.prefixHash = hashOf(start[:prefix])
 	}
@@ -218,7 +218,7 @@ func (it *Iterator) Prev() bool { return it.Next() }
 func (it *Iterator) Key() []byte { return it.order[0].rows.key }
 
 // Value returns that key's value.
-func (it *Iterator) Value() []byte { return it.order[0].rows.value }
+func (it *Iterator) Value() []byte { return slices.Clip(it.order[0].rows.value) }
 
 // Error returns the error that has ended it, or nil.
 func (it *Iterator) Error() error { return it.err }

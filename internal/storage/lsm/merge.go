@@ -174,7 +174,8 @@ func (m *merge) write(inputs []*run, within span) (written []slice, next []byte,
 		return []slice{s}, s.end, nil
 	}
 	for borders := m.newBorders(len(inputs)); more && !w.full() && !m.yields && !borders.endTable(t); more = t.settle(!m.final) {
-		w.add(&t.winner.rows.entry)
+		e := &t.winner.rows.entry
+		w.add(e, commonPrefix(w.rows.last, e.key))
 		t.pass(w.rows.last)
 	}
 	if w.table == nil {

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func testPrefix(key []byte) int { return min(len(key), 2) / 2 * 2 }
+func testPrefix(key []byte, _ int) int { return min(len(key), 2) / 2 * 2 }
 
 func testOptions(t *testing.T, fs vfs.FS) Options {
 	return Options{FS: fs, Dir: "db", CacheBytes: 1 << 20, TableBytes: 1 << 20, SectionBytes: 1, Prefix: testPrefix, Report: func(err error) { t.Error(err) }, Inline: true}

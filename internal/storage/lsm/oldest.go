@@ -44,9 +44,9 @@ func (db *DB) writeAll(entries iter.Seq2[[]byte, []byte]) (written []slice, err 
 			}
 		}
 		if e.key, e.value = key, value; e.prefix == 0 || common < int(e.prefix) {
-			e.prefix = uint8(db.Prefix(key))
+			e.prefix = uint8(db.Prefix(key, 0))
 		}
-		w.add(e)
+		w.add(e, common)
 	}
 	if w.table != nil {
 		finish()

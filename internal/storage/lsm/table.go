@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sort"
 	"strconv"
 	"strings"
@@ -277,7 +278,7 @@ func SalvageTable(fs vfs.FS, dir, name string, visit func(key, value []byte)) {
 		if data, err := t.read(p, buf); err == nil {
 			var c blockCursor
 			for c.open(data); c.forward(); {
-				visit(c.key, c.value)
+				visit(c.key, slices.Clip(c.value))
 			}
 		}
 	}

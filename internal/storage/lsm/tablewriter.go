@@ -57,8 +57,8 @@ func (w *tableWriter) full() bool {
 	return w.table != nil && w.table.size+int64(len(w.rows.data)) >= w.db.TableBytes || w.err != nil
 }
 
-// add takes an entry whose key is above the last.
-func (w *tableWriter) add(e *entry) {
+// add takes an entry whose key is above the last, with which it has common bytes in common.
+func (w *tableWriter) add(e *entry, common int) {
 	const overhead = 32
 	if w.table == nil {
 		w.table, w.first = &table{files: w.db.files, number: w.db.lastTable.Add(1)}, bytes.Clone(e.key)
@@ -69,7 +69,6 @@ func (w *tableWriter) add(e *entry) {
 			w.endGroup()
 		}
 	}
-	common := commonPrefix(w.rows.last, e.key)
 	if prefix := int(e.prefix); prefix != 0 && prefix < len(e.key) && (common < prefix || len(w.hashes) == 0) {
 		w.hashes = append(w.hashes, hashOf(e.key[:prefix]))
 	}

@@ -46,7 +46,7 @@ func isRefusal(err error) bool { return errors.Is(err, syscall.ENOMEM) }
 
 // converted returns the open store.
 func converted(fs vfs.FS) (*lsm.DB, error) {
-	db, err := lsm.Open(lsm.Options{FS: fs, Dir: "store", TableBytes: rows * rowSize / 2, Prefix: func([]byte) int { return 0 }, Report: func(error) {}, Inline: true})
+	db, err := lsm.Open(lsm.Options{FS: fs, Dir: "store", TableBytes: rows * rowSize / 2, Prefix: func([]byte, int) int { return 0 }, Report: func(error) {}, Inline: true})
 	if err != nil {
 		return nil, err
 	}

@@ -119,12 +119,17 @@ func tableSize(fs vfs.FS, dir string) int64 {
 
 // PrefixOf returns the length of a key up to the end of its first column, which is what a lookup by an index fixes. A key does not
 // say where that ends, but its bucket is that column's hash. A shorter part that happens to have the same hash is shared by
-// more keys, which only makes the filter pass more scans.
-func PrefixOf(key []byte) int {
-	for end := keys.HeaderLen + 1; end <= len(key); end++ {
-		if end == keys.HeaderLen+maxPrefix || keys.BucketOf(key[keys.HeaderLen:end]) == keys.Key(key).Bucket() {
-			return end
-		}
+// more keys, which only makes the filter pass more scans. The caller may know that it is longer than some length.
+func PrefixOf(key []byte, longerThan int) int {
+	if len(key) <= keys.HeaderLen {
+		return 0
+	}
+	columns := key[keys.HeaderLen:min(len(key), keys.HeaderLen+maxPrefix)]
+	if length := keys.Key(key).Bucket().ShortestIn(columns, max(longerThan-keys.HeaderLen, 0)); length > 0 {
+		return keys.HeaderLen + length
+	}
+	if len(columns) == maxPrefix {
+		return keys.HeaderLen + maxPrefix
 	}
 	return 0
 }

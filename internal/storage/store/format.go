@@ -37,12 +37,19 @@ const (
 	deletedBit = 1 << 63
 )
 
-func appendValue(buf []byte, row recent.Row) []byte {
-	header := uint64(row.Version)
-	if row.Value == nil {
-		header |= deletedBit
+func headerOf(version clock.Timestamp, content []byte) uint64 {
+	if content == nil {
+		return uint64(version) | deletedBit
 	}
-	return append(binary.BigEndian.AppendUint64(buf, header), row.Value...)
+	return uint64(version)
+}
+
+func appendValue(buf []byte, row recent.Row) []byte {
+	return append(binary.BigEndian.AppendUint64(buf, headerOf(row.Version, row.Value)), row.Value...)
+}
+
+func isTombstone(value []byte) bool {
+	return len(value) == headerLen && binary.BigEndian.Uint64(value)&deletedBit != 0
 }
 
 // parseRow returns a Row that points into key and value. An empty value is a key never written, or

@@ -49,9 +49,9 @@ type stageHashes struct {
 	writes []keys.Write
 }
 
-// note is given each row of a layer.
+// note is given each piece of a layer.
 func (h *stageHashes) note(row recent.Row) {
-	if h.since == 0 || !isPiece(row.Key) || staged.IsFragment(row.Key) {
+	if h.since == 0 || staged.IsFragment(row.Key) {
 		return
 	}
 	id := staged.IDOf(row.Key)

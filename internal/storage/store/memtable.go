@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/recent"
 )
 
@@ -46,6 +47,8 @@ const (
 	maxArrivals = 16 << 10
 	// latest asks for the record that lies so many ahead.
 	recordsAhead = 8
+	// A line of the processor's cache has marksAhead marks.
+	marksAhead = 64 / markSize
 )
 
 func newMemtable() *memtable { return &memtable{partitions: map[recent.Partition]*partition{}} }
@@ -72,10 +75,12 @@ func (m *memtable) add(key keys.Key, version clock.Timestamp, value []byte) {
 	if len(m.arrivals) == 0 {
 		m.unsettled.Store(true)
 	}
-	at := m.records.add(key, version, value)
-	mark := markOf(m.records.from(at)[recordHeader+keys.HeaderLen:][:markBytes], len(key)-keys.HeaderLen)
-	mark.at = at
-	m.arrivals, m.size = append(m.arrivals, arrival{mark, key.Table(), key.Bucket()}), m.size+recordHeader+len(key)+len(value)+markSize
+	// Each field is stored by itself: a struct that is put together first must be read back before the processor can forward it.
+	m.arrivals = append(m.arrivals, arrival{})
+	a := &m.arrivals[len(m.arrivals)-1]
+	a.mark, a.table, a.bucket = markOf(key), key.Table(), key.Bucket()
+	a.at = m.records.add(key, version, value)
+	m.size += recordOverhead + len(key) + len(value) + markSize
 	if len(m.arrivals) == maxArrivals {
 		m.settle()
 	}
@@ -90,23 +95,33 @@ func (m *memtable) settle() {
 	defer m.settling.Unlock()
 	for i := range m.arrivals {
 		a := &m.arrivals[i]
-		p := m.partitionFor(a.bucket, a.table)
-		p.marks = append(p.marks, a.mark)
+		p := m.shortcuts[shortcutFor(a.bucket, a.table)]
+		if p == nil || p.id != recent.PartitionOf(a.bucket, a.table) {
+			p = m.partitionFor(a.bucket, a.table)
+		}
+		// The processor foresees only a few streams of writes, and here are hundreds.
+		if p.marks = append(p.marks, a.mark); len(p.marks)+marksAhead < cap(p.marks) {
+			prefetch.Line(&p.marks[:cap(p.marks)][len(p.marks)+marksAhead])
+		}
 	}
 	m.arrivals = m.arrivals[:0]
 	m.unsettled.Store(false)
 }
 
+func shortcutFor(bucket keys.Bucket, table keys.Table) uint {
+	return uint(int(table)+5*table.Place())%shortcutTables*keys.Buckets + uint(bucket)
+}
+
+// partitionFor finds or makes one, and gives it its shortcut.
 func (m *memtable) partitionFor(bucket keys.Bucket, table keys.Table) *partition {
 	id := recent.PartitionOf(bucket, table)
-	shortcut := &m.shortcuts[(int(table)+5*table.Place())%shortcutTables*keys.Buckets+int(bucket)]
-	if *shortcut == nil || (*shortcut).id != id {
-		if *shortcut = m.partitions[id]; *shortcut == nil {
-			*shortcut = newPartition(id, &m.records, m.before[id])
-			m.partitions[id] = *shortcut
-		}
+	p := m.partitions[id]
+	if p == nil {
+		p = newPartition(id, &m.records, m.before[id])
+		m.partitions[id] = p
 	}
-	return *shortcut
+	m.shortcuts[shortcutFor(bucket, table)] = p
+	return p
 }
 
 // written yields the partitions that have any write.
@@ -134,8 +149,8 @@ func (m *memtable) appendSpan(rows []recent.Row, span keys.Span, bucket keys.Buc
 }
 
 // latest yields the newest version of every key, in the order of whole keys. Nothing may be added any more.
-func (m *memtable) latest() iter.Seq[recent.Row] {
-	return func(yield func(recent.Row) bool) {
+func (m *memtable) latest() iter.Seq[record] {
+	return func(yield func(record) bool) {
 		m.settle()
 		bucketFirst := func(p *partition) uint64 { return bits.RotateLeft64(uint64(p.id), -8) }
 		var scratch []mark
@@ -153,7 +168,7 @@ func (m *memtable) latest() iter.Seq[recent.Row] {
 				if i+recordsAhead < len(newest) {
 					m.records.prefetch(newest[i+recordsAhead])
 				}
-				if i >= 0 && !yield(m.records.from(newest[i]).row()) {
+				if i >= 0 && !yield(m.records.from(newest[i])) {
 					return
 				}
 			}

@@ -54,6 +54,10 @@ func TestMemtableAgreesWithAList(t *testing.T) {
 			span := keys.Span{Table: k.Table(), Start: columns(), End: columns(), Narrow: true, Bucket: k.Bucket()}
 			expect("a scan", recent.Newest(m.appendSpan(nil, span, span.Bucket, upTo)), newest(upTo, span.Contains))
 		}
-		expect("latest", slices.Collect(m.latest()), newest(clock.Timestamp(len(all)), func(keys.Key) bool { return true }))
+		var latest []recent.Row
+		for r := range m.latest() {
+			latest = append(latest, r.row())
+		}
+		expect("latest", latest, newest(clock.Timestamp(len(all)), func(keys.Key) bool { return true }))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -45,18 +44,25 @@ type mark struct {
 	at   recordPlace
 }
 
-// markOf takes the bytes from a key's columns on, of which there must be markBytes.
-func markOf(from []byte, columns int) mark {
+// markOf returns a key's, without a place. A word that would reach beyond a short key is read from further back, where the header lies.
+func markOf(key keys.Key) mark {
+	columns := min(len(key)-keys.HeaderLen, markBytes)
+	if len(key) < 8 {
+		var padded [8]byte
+		copy(padded[:], key.Columns())
+		return mark{high: binary.BigEndian.Uint64(padded[:]), low: uint32(columns)}
+	}
+	lacksHigh, lacksLow := max(8-columns, 0), markBytes-columns
 	return mark{
-		high: binary.BigEndian.Uint64(from) &^ (math.MaxUint64 >> uint(8*columns)),
-		low:  binary.BigEndian.Uint32(from[8:])&^(math.MaxUint32>>uint(8*min(max(columns-8, 0), 3))) | uint32(min(columns, markBytes)),
+		high: binary.BigEndian.Uint64(key[keys.HeaderLen-lacksHigh:]) << uint(8*lacksHigh),
+		low:  binary.BigEndian.Uint32(key[keys.HeaderLen+8-lacksLow:])<<uint(8*lacksLow)&^0xff | uint32(columns),
 	}
 }
 
-// markFor is markOf for columns that nothing follows.
+// markFor is markOf for columns that have no header.
 func markFor(columns []byte) mark {
-	var padded [markBytes]byte
-	return markOf(padded[:], copy(padded[:], columns))
+	var key [keys.HeaderLen + markBytes]byte
+	return markOf(key[:keys.HeaderLen+copy(key[keys.HeaderLen:], columns)])
 }
 
 // isWhole reports whether the mark has all of its key.
@@ -78,7 +84,7 @@ func newPartition(id recent.Partition, records *records, like *partition) *parti
 	return p
 }
 
-func (p *partition) version(m mark) clock.Timestamp { return p.records.from(m.at).version() }
+func (p *partition) version(m mark) clock.Timestamp { return p.row(m).Version }
 func (p *partition) columns(m mark) []byte          { return p.records.from(m.at).key().Columns() }
 func (p *partition) row(m mark) recent.Row          { return p.records.from(m.at).row() }
 
@@ -108,7 +114,7 @@ func (p *partition) split() (sorted, tail []mark) {
 
 func (p *partition) get(key keys.Key, upTo clock.Timestamp) (recent.Row, bool) {
 	columns := key.Columns()
-	wanted := markFor(columns)
+	wanted := markOf(key)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	sorted, tail := p.split()

@@ -56,7 +56,7 @@ type diskBatch struct {
 
 func (b *diskBatch) Set(key, value []byte) {
 	if isUserRow(key) {
-		b.changes, b.deletes = true, b.deletes || len(value) == headerLen && parseRow(nil, value).Value == nil
+		b.changes, b.deletes = true, b.deletes || isTombstone(value)
 	}
 	b.Batch.Set(key, value)
 }

@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	recordHeader = 16
+	// A record takes lengthsLen before its key, and recordOverhead in all beside its key and its content.
+	lengthsLen     = 8
+	recordOverhead = lengthsLen + headerLen
 	// A record begins within the first 1<<chunkBits bytes of its chunk. Chunks double from 1<<leastChunkBits up to that.
 	chunkBits, leastChunkBits = 18, 11
 )
@@ -18,30 +20,40 @@ const (
 var le = binary.LittleEndian
 
 // records are a memtable's writes in their order of arrival. None is ever moved.
-type records struct{ chunks [][]byte }
+type records struct {
+	chunks [][]byte
+	// used and room are the bytes of the last chunk that are taken, and that are left.
+	used, room int
+}
 
 // recordPlace is the number of a chunk, and an offset in it.
 type recordPlace uint32
 
-// record begins with one: its version, its key's length, its value's length plus 1 or else 0, the key and the value.
+// record begins with one: the lengths of its key and of its value, and those two as the Engine will have them.
 type record []byte
 
-// add returns the place of a new record. Its chunk has markBytes of room beyond it.
+// add returns the place of a new record.
 func (r *records) add(key keys.Key, version clock.Timestamp, value []byte) recordPlace {
-	size, last := recordHeader+len(key)+len(value)+markBytes, len(r.chunks)-1
-	if last < 0 || len(r.chunks[last])+size > min(cap(r.chunks[last]), 1<<chunkBits) {
-		if last++; last == 1<<(32-chunkBits) {
-			panic("a layer has gigabytes of writes")
-		}
-		r.chunks = append(r.chunks, make([]byte, 0, max(size, 1<<min(leastChunkBits+last, chunkBits))))
+	size := recordOverhead + len(key) + len(value)
+	if size > r.room {
+		r.addChunk(size)
 	}
-	lengths := uint64(len(key))
-	if value != nil {
-		lengths |= uint64(len(value)+1) << 32
+	last, at := len(r.chunks)-1, r.used
+	record := r.chunks[last][at : at+size]
+	le.PutUint64(record, uint64(len(key))|uint64(headerLen+len(value))<<32)
+	copy(record[lengthsLen:], key)
+	binary.BigEndian.PutUint64(record[lengthsLen+len(key):], headerOf(version, value))
+	copy(record[recordOverhead+len(key):], value)
+	r.used, r.room = at+size, r.room-size
+	return recordPlace(last<<chunkBits | at)
+}
+
+func (r *records) addChunk(least int) {
+	if len(r.chunks) == 1<<(32-chunkBits) {
+		panic("a layer has gigabytes of writes")
 	}
-	chunk := r.chunks[last]
-	r.chunks[last] = append(append(le.AppendUint64(le.AppendUint64(chunk, uint64(version)), lengths), key...), value...)
-	return recordPlace(last<<chunkBits | len(chunk))
+	r.used, r.room = 0, max(least, 1<<min(leastChunkBits+len(r.chunks), chunkBits))
+	r.chunks = append(r.chunks, make([]byte, r.room))
 }
 
 func (r *records) from(at recordPlace) record { return r.chunks[at>>chunkBits][at%(1<<chunkBits):] }
@@ -54,17 +66,12 @@ func (r *records) prefetch(at recordPlace) {
 	prefetch.Line(&next[min(usual, len(next)-1)])
 }
 
-func (r record) version() clock.Timestamp { return clock.Timestamp(le.Uint64(r)) }
-
 func (r record) key() keys.Key {
-	end := recordHeader + le.Uint32(r[8:])
-	return keys.Key(r[recordHeader:end:end])
+	end := lengthsLen + le.Uint32(r)
+	return keys.Key(r[lengthsLen:end:end])
 }
 
-func (r record) row() recent.Row {
-	row := recent.Row{Key: r.key(), Version: r.version()}
-	if start, n := recordHeader+len(row.Key), int(le.Uint32(r[12:])); n > 0 {
-		row.Value = r[start : start+n-1 : start+n-1]
-	}
-	return row
-}
+// stored returns its value in the Engine's form.
+func (r record) stored() []byte { return r[lengthsLen+le.Uint32(r):][:le.Uint32(r[4:])] }
+
+func (r record) row() recent.Row { return parseRow(r.key(), r.stored()) }

@@ -230,8 +230,9 @@ func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.T
 				writes = writes[:len(writes)-1]
 			}
 		}
-		for _, w := range writes {
-			if l.held.Has(w.Key.Bucket()) {
+		for i := range writes {
+			w := &writes[i]
+			if l.held.HasKey(w.Key) {
 				l.writes.add(w.Key, ts, w.Value)
 			}
 			if table, ok := w.Key.DroppedTable(); ok {

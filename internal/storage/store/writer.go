@@ -70,10 +70,13 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p *checkpoint) (Snapshot
 	if w.damage.Load() == nil {
 		w.noteDamage(w.expire(batch, l.end, p.running))
 	}
-	for row := range l.writes.latest() {
-		w.set(batch, row, p.running)
-		w.overwrites.note(row.Key)
-		w.hashes.note(row)
+	for r := range l.writes.latest() {
+		key := r.key()
+		w.setStored(batch, key, r.stored(), p.running)
+		w.overwrites.note(key)
+		if isPiece(key) {
+			w.hashes.note(r.row())
+		}
 	}
 	if len(w.staging.links) == 0 {
 		w.overwrites.forget()
@@ -101,14 +104,19 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p *checkpoint) (Snapshot
 
 func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
 	w.value = appendValue(poison.Reuse(w.value), row)
-	batch.Set(row.Key, w.value)
+	w.setStored(batch, row.Key, w.value, running)
+}
+
+// setStored takes a value in the Engine's form.
+func (w *writer) setStored(batch Batch, key keys.Key, value []byte, running time.Duration) {
+	batch.Set(key, value)
 	switch {
-	case row.Value == nil:
-		w.tombstones.add(batch, int64(row.Version.Add(tombstoneAge)), row.Key, w.value[:headerLen])
-	case row.Key.Table() == keys.PieceTable:
-		w.staging.notePiece(row.Key)
-	case row.Key.Table() == keys.NameTable:
-		w.names.add(batch, int64(running), row.Key, w.value[:headerLen])
+	case isTombstone(value):
+		w.tombstones.add(batch, int64(parseRow(key, value).Version.Add(tombstoneAge)), key, value)
+	case key.Table() == keys.PieceTable:
+		w.staging.notePiece(key)
+	case key.Table() == keys.NameTable:
+		w.names.add(batch, int64(running), key, value[:headerLen])
 	}
 }
 
