@@ -36,7 +36,7 @@ type deletedRange struct {
 }
 
 // maxReused bounds the data of a batch whose memory serves the next.
-const maxReused = 32 << 20
+const maxReused = 64 << 20
 
 // NewBatch returns an empty batch.
 func (db *DB) NewBatch() *Batch {

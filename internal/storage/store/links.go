@@ -172,6 +172,7 @@ func (s *Store) MoveSlowly() { s.stages.slowly = true }
 // noteStage follows a commit that is not staged.Ordinary, in the open layer.
 func (s *Store) noteStage(ts clock.Timestamp, writes []keys.Write) {
 	l, id := s.open(), staged.IDOf(writes[len(writes)-1].Key)
+	l.staged = true
 	switch staged.RoleOf(writes) {
 	case staged.Stages:
 		if _, known := s.stages.recent[id]; !known {

@@ -33,6 +33,9 @@ type memtable struct {
 	// before is the previous layer's partitions, which say how much room to make. It is nil once this layer has ended.
 	before map[recent.Partition]*partition
 	size   int
+	// count is that of its writes, and scanned that of the versions which scans have gone through.
+	count   int
+	scanned atomic.Int64
 }
 
 type arrival struct {
@@ -61,7 +64,7 @@ func (m *memtable) successor() *memtable {
 	next.arrivals, m.arrivals = m.arrivals, nil
 	m.settling.Unlock()
 	// A larger one came from a single commit, and says nothing about the next.
-	if m.before = nil; m.size < 2*layerBytes {
+	if m.before = nil; m.size < (longLayer+1)*layerBytes {
 		next.before = m.partitions
 	}
 	return next
@@ -69,6 +72,9 @@ func (m *memtable) successor() *memtable {
 
 // Size returns the bytes that the writes take.
 func (m *memtable) Size() int { return m.size }
+
+// burdensScans reports whether scans have spent about as much on it as a merge would. It is for the one who adds.
+func (m *memtable) burdensScans() bool { return m.scanned.Load() > int64(m.count) }
 
 // add copies in a version of a key, which is not older than any other.
 func (m *memtable) add(key keys.Key, version clock.Timestamp, value []byte) {
@@ -80,6 +86,7 @@ func (m *memtable) add(key keys.Key, version clock.Timestamp, value []byte) {
 	a := &m.arrivals[len(m.arrivals)-1]
 	a.mark, a.table, a.bucket = markOf(key), key.Table(), key.Bucket()
 	a.at = m.records.add(key, version, value)
+	m.count++
 	m.size += recordOverhead + len(key) + len(value) + markSize
 	if len(m.arrivals) == maxArrivals {
 		m.settle()
@@ -143,7 +150,10 @@ func (m *memtable) get(key keys.Key, upTo clock.Timestamp) (recent.Row, bool) {
 func (m *memtable) appendSpan(rows []recent.Row, span keys.Span, bucket keys.Bucket, upTo clock.Timestamp) []recent.Row {
 	m.settle()
 	if p := m.partitions[recent.PartitionOf(bucket, span.Table)]; p != nil {
-		return p.appendSpan(rows, span, upTo)
+		var versions int
+		if rows, versions = p.appendSpan(rows, span, upTo); versions > 0 {
+			m.scanned.Add(int64(versions))
+		}
 	}
 	return rows
 }

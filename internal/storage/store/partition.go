@@ -133,7 +133,8 @@ func (p *partition) get(key keys.Key, upTo clock.Timestamp) (recent.Row, bool) {
 	return recent.Row{}, false
 }
 
-func (p *partition) appendSpan(rows []recent.Row, span keys.Span, upTo clock.Timestamp) []recent.Row {
+// appendSpan also returns how many versions it has gone through.
+func (p *partition) appendSpan(rows []recent.Row, span keys.Span, upTo clock.Timestamp) (_ []recent.Row, versions int) {
 	start, end := markFor(span.Start), markFor(span.End)
 	if len(span.End) == 0 {
 		end.high = ^uint64(0)
@@ -144,6 +145,7 @@ func (p *partition) appendSpan(rows []recent.Row, span keys.Span, upTo clock.Tim
 	sorted, tail := p.split()
 	first := sort.Search(len(sorted), func(i int) bool { return p.compareTo(sorted[i], start, span.Start) >= 0 })
 	for i := first; i < len(sorted) && belowEnd(sorted[i]); i++ {
+		versions++
 		overridden := i+1 < len(sorted) && p.compare(sorted[i], sorted[i+1]) == 0 && p.version(sorted[i+1]) <= upTo
 		if !overridden && p.version(sorted[i]) <= upTo {
 			rows = append(rows, p.row(sorted[i]))
@@ -151,10 +153,10 @@ func (p *partition) appendSpan(rows []recent.Row, span keys.Span, upTo clock.Tim
 	}
 	for _, m := range tail {
 		if m.high-start.high <= end.high-start.high && p.compareTo(m, start, span.Start) >= 0 && belowEnd(m) && p.version(m) <= upTo {
-			rows = append(rows, p.row(m))
+			rows, versions = append(rows, p.row(m)), versions+1
 		}
 	}
-	return rows
+	return rows, versions
 }
 
 // sortTail makes all marks sorted. It returns scratch, which it may have enlarged.

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/poison"
+	"tidewater/internal/base/recent"
 )
 
 var peakCards = flag.Int("cards", 1_000_000, "how many cards BenchmarkPeak loads. It then applies one and a half times as many fares")
@@ -106,6 +107,12 @@ func BenchmarkPeak(b *testing.B) {
 	measure("ns/packed", 400*4096, func(n int) {
 		if span := (keys.Span{Table: cards, Narrow: true, Bucket: keys.Bucket(n / 4096)}); n%4096 == 0 {
 			f.pack(&Scan{Span: span, Buckets: span.Buckets(), Limit: 4096}, f.Frontier())
+		}
+	})
+	all := RangeOfBuckets(0, keys.Buckets-1)
+	measure("ns/MiB-visited", 200, func(int) {
+		if all.From, _ = f.Visit(all, f.Frontier(), 1<<20, func(recent.Row) {}); all.Empty() {
+			all = RangeOfBuckets(0, keys.Buckets-1)
 		}
 	})
 	measure("ns/scan", reads, func(int) {

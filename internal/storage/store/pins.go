@@ -34,6 +34,7 @@ func (s *Store) forget(view *cluster.View, now time.Duration) {
 		}
 		keep[i], size = true, size+l.writes.Size()
 	}
+	s.keepsForPins = len(pinned) > 0
 	slices.SortStableFunc(pinned, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
 	for _, c := range pinned {
 		if size < maxPinnedSize {

@@ -23,9 +23,6 @@ import (
 )
 
 const (
-	layerAge     = time.Second
-	idleLayerAge = 10 * time.Second
-	layerBytes   = 16 << 20
 	// maxUnwritten is how much may wait for a slow disk before the store stops taking commits.
 	maxUnwritten = 256 << 20
 
@@ -53,8 +50,10 @@ type layer struct {
 	// dropped is the tables that were dropped in it.
 	dropped []keys.Table
 	// abandoned is the stages that were. link, if not nil, is the large commit that comes just after its end.
-	abandoned      []staged.ID
-	link           *link
+	abandoned []staged.ID
+	link      *link
+	// staged says that it has some commit of a stage, and long what mayBeLong last did.
+	staged, long   bool
 	opened, closed time.Duration
 }
 
@@ -129,6 +128,8 @@ type Store struct {
 	flushedAt    time.Duration
 	// unflushed is the size of the layers that have ended since the last flush began.
 	unflushed int
+	// keepsForPins says that some layer is kept only for its pins.
+	keepsForPins bool
 
 	// replacement is nil unless the store is damaged. It belongs to the lane that writes.
 	replacement *writer
@@ -246,7 +247,7 @@ func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.T
 		s.Gathered.Add(1)
 	}
 	s.mu.Unlock()
-	if l.link != nil || l.writes.Size() > layerBytes && s.Steady() {
+	if l.link != nil || l.writes.Size() > l.length()*layerBytes && s.Steady() {
 		s.cut(through, l.held)
 	}
 }
@@ -359,7 +360,8 @@ func (s *Store) Tend(view *cluster.View) {
 	l, now := s.open(), s.env.Now()
 	s.tendStages(view, now)
 	changed := l.writes.Size() > 0 || len(l.abandoned) > 0 || s.written.links() > 0
-	busy := changed && now > l.opened+layerAge || len(s.copied) > 0 && now > l.opened+copyPace
+	l.long = s.mayBeLong(view)
+	busy := changed && now > l.opened+time.Duration(l.length())*layerAge || len(s.copied) > 0 && now > l.opened+copyPace
 	// FlushSoon could not cut a layer if it came during an exchange of Engines.
 	awaited := l.start < s.flushThrough
 	idleAge := idleLayerAge
