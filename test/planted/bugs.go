@@ -536,7 +536,7 @@ var bugs = []bug{
 		{"sql/exec/refresh.go", "if r.Catalog.Format < wire.Format10 {", "if r.Catalog.Format <= wire.Format10 {"},
 	}},
 	{name: "summary-misses-the-last-writes", edits: []edit{
-		{"storage/store/summary.go", "recent.Newest(newer)", "newer[:0]"},
+		{"storage/store/walk.go", "recent.Newest(newer)", "newer[:0]"},
 	}},
 	{name: "summary-misses-its-own-writes", edits: []edit{
 		{"txn/scan.go", "opts.Summarizer != nil && len(own) == 0", "opts.Summarizer != nil"},

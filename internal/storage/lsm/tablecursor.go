@@ -2,8 +2,8 @@ package lsm
 
 import "bytes"
 
-// maxReadAhead bounds what a merge reads of a table at once.
-const maxReadAhead = 64 << 10
+// maxReadAhead bounds what a merge reads of a table at once, and maxKept the buffers that a cursor keeps for its next use.
+const maxReadAhead, maxKept = 64 << 10, 8 * blockBytes
 
 // tableCursor is a place in a table, within bounds. It reads no block that the index shows to lie outside them.
 // Once it has moved one way it does not move the other.
@@ -23,7 +23,7 @@ type tableCursor struct {
 
 	// sequential says that all of the table is wanted, once. Blocks are then read ahead, and not cached.
 	sequential bool
-	// uncached says that blocks are neither taken from the cache nor put there.
+	// uncached says that blocks are neither taken from the cache nor put there. The further it goes, the more it reads at once.
 	uncached bool
 	// ahead is where the content of rowsBuf lies, if it was read ahead.
 	ahead             place
@@ -66,8 +66,10 @@ func (c *tableCursor) loadRows() bool {
 	var data []byte
 	switch at := blockPlace(c.index.value); {
 	case c.sequential:
-		data, c.err = c.readAhead(at)
-	case c.indexPage == nil || c.uncached:
+		data, c.err = c.readAhead(at, maxReadAhead)
+	case c.uncached:
+		data, c.err = c.readAhead(at, min(2*c.ahead.size, maxKept))
+	case c.indexPage == nil:
 		data, c.err = c.table.read(at, &c.rowsBuf)
 	default:
 		data, _, c.err = c.table.files.rows.load(c.table, at, &c.indexPage.blocks[c.index.value[0]], false, &c.rowsBuf)
@@ -79,9 +81,12 @@ func (c *tableCursor) loadRows() bool {
 	return c.err == nil
 }
 
-func (c *tableCursor) readAhead(at place) ([]byte, error) {
+func (c *tableCursor) readAhead(at place, bytes int64) ([]byte, error) {
+	if at.offset < c.ahead.offset {
+		c.ahead, bytes = place{}, 0 // It moves backward.
+	}
 	if at.end() > c.ahead.end() {
-		c.ahead = place{at.offset, max(at.size, min(maxReadAhead, c.table.size-at.offset))}
+		c.ahead = place{at.offset, max(at.size, min(bytes, c.table.size-at.offset))}
 		if err := c.table.readRaw(c.ahead, &c.rowsBuf); err != nil {
 			return nil, err
 		}
@@ -182,7 +187,7 @@ func (c *tableCursor) endOfBlock() bool {
 // reset lets go of all but small buffers, so that a pool keeps neither wide rows nor evicted pages.
 func (c *tableCursor) reset() {
 	small := func(buf []byte) []byte {
-		if cap(buf) > 8*blockBytes {
+		if cap(buf) > maxKept {
 			return nil
 		}
 		return buf

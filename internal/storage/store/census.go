@@ -80,7 +80,7 @@ func (b *base) isMoving(table keys.Table) bool {
 func (s *Store) pack(q *Scan, at clock.Timestamp) (Page, Refusal) {
 	const usualRow = 32
 	out, count := wire.Encoder(make([]byte, 0, min(usualRow*q.Limit, maxPageBytes))), 0
-	w := walk{left: maxSummarized, visit: func(key keys.Key, value []byte) bool {
+	w := walk{left: maxSummarized, visit: func(key keys.Key, _ clock.Timestamp, value []byte) bool {
 		key.Fields(&out)
 		wire.Bytes(&out, &value)
 		count++

@@ -21,7 +21,6 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/knownbug"
-	"tidewater/internal/base/recent"
 )
 
 // harm changes the content of the store's table files under it.
@@ -311,7 +310,7 @@ func TestScrubberFindsWhatNobodyReads(t *testing.T) {
 
 func TestVisitReadsTheFilesAndCachesNothing(t *testing.T) {
 	visit := func(r *rig) Refusal {
-		_, refusal := r.Visit(RangeOfBuckets(0, keys.Buckets-1), r.Frontier(), 1<<30, func(recent.Row) {})
+		_, refusal := r.Visit(RangeOfBuckets(0, keys.Buckets-1), r.Frontier(), 1<<30, func(keys.Key, clock.Timestamp, []byte) {})
 		return refusal
 	}
 	spoilRow := func(data []byte) []byte {

@@ -55,15 +55,19 @@ func isTombstone(value []byte) bool {
 // parseRow returns a Row that points into key and value. An empty value is a key never written, or
 // one that an Iterator could not read, and will report.
 func parseRow(key keys.Key, value []byte) recent.Row {
-	row := recent.Row{Key: key}
-	if len(value) > 0 {
-		header := binary.BigEndian.Uint64(value)
-		row.Version = clock.Timestamp(header &^ deletedBit)
-		if header&deletedBit == 0 {
-			row.Value = value[headerLen:len(value):len(value)]
-		}
+	version, content := parseValue(value)
+	return recent.Row{Key: key, Version: version, Value: content}
+}
+
+func parseValue(value []byte) (version clock.Timestamp, content []byte) {
+	if len(value) == 0 {
+		return 0, nil
 	}
-	return row
+	header := binary.BigEndian.Uint64(value)
+	if header&deletedBit == 0 {
+		content = value[headerLen:len(value):len(value)]
+	}
+	return clock.Timestamp(header &^ deletedBit), content
 }
 
 // partitionKey returns the key that has these columns in a bucket and a table.

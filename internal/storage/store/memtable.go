@@ -158,6 +158,15 @@ func (m *memtable) appendSpan(rows []recent.Row, span keys.Span, bucket keys.Buc
 	return rows
 }
 
+// endOfFirst is that of a span's partition.
+func (m *memtable) endOfFirst(versions int, span keys.Span, bucket keys.Bucket) []byte {
+	m.settle()
+	if p := m.partitions[recent.PartitionOf(bucket, span.Table)]; p != nil {
+		return p.endOfFirst(versions, span)
+	}
+	return nil
+}
+
 // latest yields the newest version of every key, in the order of whole keys. Nothing may be added any more.
 func (m *memtable) latest() iter.Seq[record] {
 	return func(yield func(record) bool) {

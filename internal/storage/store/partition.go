@@ -84,9 +84,13 @@ func newPartition(id recent.Partition, records *records, like *partition) *parti
 	return p
 }
 
-func (p *partition) version(m mark) clock.Timestamp { return p.row(m).Version }
-func (p *partition) columns(m mark) []byte          { return p.records.from(m.at).key().Columns() }
-func (p *partition) row(m mark) recent.Row          { return p.records.from(m.at).row() }
+func (p *partition) version(m mark) clock.Timestamp {
+	version, _ := parseValue(p.records.from(m.at).stored())
+	return version
+}
+
+func (p *partition) columns(m mark) []byte { return p.records.from(m.at).key().Columns() }
+func (p *partition) row(m mark) recent.Row { return p.records.from(m.at).row() }
 
 func (p *partition) compare(a, b mark) int {
 	if order := a.compare(b); order != 0 || a.isWhole() {
@@ -157,6 +161,25 @@ func (p *partition) appendSpan(rows []recent.Row, span keys.Span, upTo clock.Tim
 		}
 	}
 	return rows, versions
+}
+
+// endOfFirst returns an End within a span, before which it has about so many versions, or nil if it has no more in all.
+func (p *partition) endOfFirst(versions int, span keys.Span) []byte {
+	if len(p.marks) <= versions {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sortTail(nil)
+	start := markFor(span.Start)
+	last := versions + sort.Search(len(p.marks), func(i int) bool { return p.compareTo(p.marks[i], start, span.Start) >= 0 })
+	if last >= len(p.marks) {
+		return nil
+	}
+	if end := successor(p.columns(p.marks[last])); len(span.End) == 0 || bytes.Compare(end, span.End) < 0 {
+		return end
+	}
+	return nil
 }
 
 // sortTail makes all marks sorted. It returns scratch, which it may have enlarged.

@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/poison"
-	"tidewater/internal/base/recent"
 )
 
 var peakCards = flag.Int("cards", 1_000_000, "how many cards BenchmarkPeak loads. It then applies one and a half times as many fares")
@@ -111,7 +110,7 @@ func BenchmarkPeak(b *testing.B) {
 	})
 	all := RangeOfBuckets(0, keys.Buckets-1)
 	measure("ns/MiB-visited", 200, func(int) {
-		if all.From, _ = f.Visit(all, f.Frontier(), 1<<20, func(recent.Row) {}); all.Empty() {
+		if all.From, _ = f.Visit(all, f.Frontier(), 1<<20, func(keys.Key, clock.Timestamp, []byte) {}); all.Empty() {
 			all = RangeOfBuckets(0, keys.Buckets-1)
 		}
 	})

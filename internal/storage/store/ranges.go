@@ -92,17 +92,16 @@ func (set ranges) with(more []Range) ranges {
 }
 
 const (
-	// Visit scans visitRows at a time. A row takes rowCost of its budget beyond its bytes, and a scan takes at least
-	// one for each row that it may have looked at, so that tombstones count too.
-	visitRows, rowCost = 2048, 16
+	// A row takes rowCost of Visit's budget beyond its bytes, and each entry that it passes takes one more, so that tombstones count too.
+	rowCost = 15
 	// seekCost is the least that a table in a bucket takes.
 	seekCost = 64
 )
 
-// Visit shows the rows that a range had at a timestamp, in order, until about budget bytes have been read. It returns how
-// far it has got, which is beyond the range's start. It reads as a transaction would on a cold node. So it sees what the
+// Visit shows the rows that a range had at a timestamp, in order, until about budget bytes have been read. Their bytes last only
+// during the call, and after a refusal they mean nothing. It returns how far it has got, which is beyond the range's start. It reads as a transaction would on a cold node. So it sees what the
 // files hold, and does not fill the cache with rows that nobody wants.
-func (s *Store) Visit(r Range, at clock.Timestamp, budget int, visit func(recent.Row)) (keys.Key, Refusal) {
+func (s *Store) Visit(r Range, at clock.Timestamp, budget int, visit func(key keys.Key, version clock.Timestamp, value []byte)) (keys.Key, Refusal) {
 	s.mu.RLock()
 	layers, refusal := s.findFor(at, r.buckets(), 0, noTable)
 	if refusal != Answered {
@@ -128,32 +127,29 @@ func (s *Store) Visit(r Range, at clock.Timestamp, budget int, visit func(recent
 		}
 	}
 	starts := partitionStarts(written, r)
-	for budget > 0 && !r.Empty() {
+	w := walk{left: budget}
+	w.visit = func(key keys.Key, version clock.Timestamp, value []byte) bool {
+		visit(key, version, value)
+		w.left -= rowCost + len(key) + len(value)
+		return true
+	}
+	for w.left > 0 && !r.Empty() {
 		if r.From.Table() == keys.PieceTable { // No transaction reads those, and each store moves them in its own time.
 			r.From = partitionKey(r.From.Bucket(), keys.PieceTable+1, nil)
 			continue
 		}
-		q := Scan{Span: keys.Span{Table: r.From.Table(), Start: r.From.Columns()}, Limit: min(visitRows, budget/rowCost+1), uncached: true}
-		if q.Buckets.Add(r.From.Bucket()); bytes.HasPrefix(r.To, r.From[:keys.HeaderLen]) {
-			q.Span.End = r.To.Columns()
+		bucket, span := r.From.Bucket(), keys.Span{Table: r.From.Table(), Start: r.From.Columns()}
+		if bytes.HasPrefix(r.To, r.From[:keys.HeaderLen]) {
+			span.End = r.To.Columns()
 		}
-		page, refusal := s.scan(&q, at)
-		if refusal != Answered {
+		if refusal := s.walk(&w, bucket, span, at); refusal != Answered {
 			return r.From, refusal
 		}
-		for _, row := range page.Rows {
-			visit(row)
-			if budget -= rowCost + len(row.Key) + len(row.Value); budget <= 0 {
-				return successor(row.Key), Answered
-			}
+		if w.edge != nil {
+			return partitionKey(bucket, span.Table, w.edge), Answered
 		}
-		if page.More {
-			budget -= max(q.Limit-len(page.Rows), 0)
-			r.From = partitionKey(r.From.Bucket(), q.Span.Table, page.Edge)
-			continue
-		}
-		budget -= seekCost
-		r.From = partitionKey(r.From.Bucket(), q.Span.Table+1, nil)
+		w.left -= seekCost
+		r.From = partitionKey(bucket, span.Table+1, nil)
 		next, err := b.nextPartition(r)
 		if err != nil {
 			s.fail(err)

@@ -103,7 +103,7 @@ type Scan struct {
 	Fixed int
 	// ahead is the caller's, and is not sent.
 	ahead readAhead
-	// uncached is set by Visit, and is not sent.
+	// uncached is set by those who measure tables, and is not sent.
 	uncached bool
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
@@ -65,20 +66,28 @@ func (v *Verifier) tendCalls(view *cluster.View, now time.Duration) {
 
 // sum answers a request from this node's store. Any goroutine may call it.
 func (v *Verifier) sum(m *sumRequest, unproven keys.Set) *sumReply {
+	const digestedAtOnce = 2 << 10
 	reply, digest := &sumReply{id: m.id, unproven: unproven}, xxhash.New()
 	var copies recent.Arena
 	var buf []byte
-	reply.end, reply.refusal = v.store.Visit(m.rows, m.at, min(max(m.budget, 1), Usual.PageBytes), func(row recent.Row) {
-		if row.Key.Table() == keys.NameTable && row.Version <= m.namesAfter {
+	add := func() {
+		_, _ = digest.Write(buf) // It never fails.
+		buf = buf[:0]
+	}
+	reply.end, reply.refusal = v.store.Visit(m.rows, m.at, min(max(m.budget, 1), Usual.PageBytes), func(key keys.Key, version clock.Timestamp, value []byte) {
+		if key.Table() == keys.NameTable && version <= m.namesAfter {
 			return
 		}
+		sum := SumOf(value)
 		if reply.count++; m.list {
-			reply.entries = append(reply.entries, Entry{copies.Copy(row.Key), SumOf(row.Value)})
+			reply.entries = append(reply.entries, Entry{copies.Copy(key), sum})
 		}
-		buf = append(binary.AppendUvarint(buf[:0], uint64(len(row.Key))), row.Key...)
-		buf = binary.LittleEndian.AppendUint64(buf, uint64(SumOf(row.Value)))
-		_, _ = digest.Write(buf) // It never fails.
+		buf = append(binary.AppendUvarint(buf, uint64(len(key))), key...)
+		if buf = binary.LittleEndian.AppendUint64(buf, uint64(sum)); len(buf) >= digestedAtOnce {
+			add()
+		}
 	})
+	add()
 	reply.digest = digest.Sum64()
 	return reply
 }
