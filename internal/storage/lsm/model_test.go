@@ -100,6 +100,9 @@ func (d dice) batch(db *DB, before content) (*Batch, content) {
 
 // check compares some gets and scans of a snapshot with its content.
 func (d dice) check(t *testing.T, s *Snapshot, want content) {
+	if d.IntN(3) == 0 {
+		s = s.Uncached()
+	}
 	sorted, it := slices.Sorted(maps.Keys(want)), s.Iterate(nil, nil)
 	for range 30 {
 		key := d.key()

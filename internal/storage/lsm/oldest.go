@@ -44,7 +44,7 @@ func (db *DB) writeAll(entries iter.Seq2[[]byte, []byte]) (written []slice, err 
 			}
 		}
 		if e.key, e.value = key, value; e.prefix == 0 || common < int(e.prefix) {
-			e.prefix = uint8(db.Prefix(key, 0))
+			e.prefix = uint8(db.Prefix(key, common))
 		}
 		w.add(e, common)
 	}
