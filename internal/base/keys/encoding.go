@@ -90,10 +90,10 @@ func (w *Write) DecodeAt(data []byte, at int) int {
 	return at
 }
 
-// shortEnds returns where a key and its value end, if both are there and have up to maxShort bytes. Otherwise it returns zeros.
+// shortEnds returns where a key and its value end, if both are there and their lengths take a byte each. Otherwise it returns zeros.
 func shortEnds(data []byte, at int) (keyEnd, end int) {
-	if uint(at) < uint(len(data)) && data[at]-1 <= maxShort {
-		if keyEnd = at + int(data[at]); keyEnd < len(data) && data[keyEnd]-1 <= maxShort {
+	if uint(at) < uint(len(data)) && int8(data[at]) > 0 {
+		if keyEnd = at + int(data[at]); keyEnd < len(data) && int8(data[keyEnd]) > 0 {
 			if end = keyEnd + int(data[keyEnd]); end <= len(data) {
 				return keyEnd, end
 			}
