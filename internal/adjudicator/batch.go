@@ -59,10 +59,11 @@ func (t *term) warm(txns []*txn) {
 			}
 		}
 		for i := range x.writes {
-			t.rows.WarmInsert(&x.writes[i])
+			t.rows.WarmInsert(&x.writes[i], &t.own.lines)
 		}
 		oldest = min(oldest, x.checked)
 	}
+	t.own.lines.Flush()
 	t.history.Warm(hashes, oldest)
 	t.rows.Warm(hashes)
 	t.own.hashes = hashes

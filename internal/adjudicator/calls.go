@@ -50,7 +50,9 @@ type call struct {
 	// listed are the keys that follow from its arguments, as in a keys.List. They last as long as its batch.
 	listed []keys.Key
 	hashes []uint64
-	leads  []keys.Lead
+	notes  []keys.Note
+	// They lie in their list from firstListed to endListed.
+	firstListed, endListed int32
 }
 
 func (c *call) client() reservation.Client {
@@ -140,14 +142,12 @@ func (t *term) runCalls() (spent time.Duration) {
 // runBatch runs one on the core's own thread. It first takes the cache misses of all the keys that follow from the arguments.
 func (t *term) runBatch(batch []call) {
 	th := t.own
-	th.listed.Reset()
-	for i := range batch {
-		t.ranges.note(th.list(&batch[i]), batch[i].routine.weight)
-	}
-	th.warm(&th.listed)
+	th.listBatch(batch)
 	t.calls.reading = t.board.Clock.Now()
 	for i := range batch {
-		if t.runCall(&batch[i]); !batch[i].routine.light {
+		c := &batch[i]
+		th.inBatch = listedSource{th.callSource, int(c.firstListed), int(c.endListed)}
+		if t.runCall(c, &th.inBatch); !c.routine.light {
 			t.calls.reading = t.board.Clock.Now()
 		}
 	}
@@ -176,12 +176,12 @@ func (c *call) isFit() bool {
 	return c.Timeout >= 0 && c.fetches <= maxCallFetches && c.routine.rests == 0 && !c.routine.preparing
 }
 
-// runCall takes a call as far as it can go, on the core's own thread.
-func (t *term) runCall(c *call) {
+// runCall takes a call as far as it can go, on the core's own thread. source is that thread's callSource, or lies over it.
+func (t *term) runCall(c *call, source Source) {
 	switch r, th := c.routine, t.own; {
 	case c.isFit():
 		s := th.callSource.begin(th, c)
-		if result, outcome := th.tryCall(c, s); outcome == callFinished && !t.mustYield(c.client(), result.Writes, result.Locked) {
+		if result, outcome := th.tryCall(c, source); outcome == callFinished && !t.mustYield(c.client(), result.Writes, result.Locked) {
 			t.commitCall(c, result, s.floor)
 		} else {
 			t.divert(c, s, outcome)
@@ -305,7 +305,7 @@ func (c *call) commit(result *Result) commitlog.Commit {
 func (t *term) commitCall(c *call, result *Result, floor clock.Timestamp) {
 	t.sampleCall(c, result.Writes)
 	commit := c.commit(result)
-	t.recordHashed(&commit, result.Hashes, result.Locked, floor)
+	t.recordHashed(&commit, result.Hashes, result.Places, result.Locked, floor)
 	t.noteCommit(c, &commit)
 }
 
@@ -381,8 +381,10 @@ func (s *callSource) begin(th *thread, c *call) *callSource {
 	return s
 }
 
-func (s *callSource) Find(key keys.Key, hash uint64) []byte {
-	value, known := s.th.lookUp(key, hash)
+func (s *callSource) Find(key keys.Key, hash uint64) []byte { return s.find(key, hash, 0) }
+
+func (s *callSource) find(key keys.Key, hash uint64, hint keys.Place) []byte {
+	value, known := s.th.lookUp(key, hash, hint)
 	if !known {
 		value, known = s.t.valueInEmptyRange(key)
 	}

@@ -395,12 +395,12 @@ func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []
 // record stamps a commit above floor, and puts it in the log and in all that must see every write. It had some rows locked without asking.
 // A round does the last three steps side by side, so they must share nothing that any of them changes.
 func (t *term) record(c *commitlog.Commit, locked []lock.Lock, floor clock.Timestamp) {
-	t.recordHashed(c, nil, locked, floor)
+	t.recordHashed(c, nil, nil, locked, floor)
 	t.Counters.Commits.Add(1)
 }
 
-// recordHashed is record, given the hashes of the written keys or nil. It leaves the commit uncounted.
-func (t *term) recordHashed(c *commitlog.Commit, hashes []uint64, locked []lock.Lock, floor clock.Timestamp) {
+// recordHashed is record, given the hashes and places of the written keys, or nil. It leaves the commit uncounted.
+func (t *term) recordHashed(c *commitlog.Commit, hashes []uint64, places []keys.Place, locked []lock.Lock, floor clock.Timestamp) {
 	if len(hashes) > 0 && t.rows != nil {
 		t.rows.Expect(c.Writes, hashes)
 	}
@@ -417,7 +417,7 @@ func (t *term) recordHashed(c *commitlog.Commit, hashes []uint64, locked []lock.
 	} else {
 		t.remember(c, hashes)
 	}
-	if t.applyToRows(c, hashes); role != staged.Ordinary {
+	if t.applyToRows(c, hashes, places); role != staged.Ordinary {
 		t.endStage(c)
 	}
 }
@@ -484,9 +484,9 @@ func (t *term) ageHistory(now time.Duration) {
 	}
 }
 
-func (t *term) applyToRows(c *commitlog.Commit, hashes []uint64) {
+func (t *term) applyToRows(c *commitlog.Commit, hashes []uint64, places []keys.Place) {
 	if t.rows != nil {
-		t.rows.ApplyHashed(c.Writes, hashes, c.Timestamp)
+		t.rows.ApplyHashed(c.Writes, hashes, places, c.Timestamp)
 	}
 }
 

@@ -57,6 +57,8 @@ type Result struct {
 	// Fused says that the program was a fused one too.
 	Flat, Fused bool
 	Hashes      []uint64
+	// Places has those of the first few written keys, as a Listing gave them.
+	Places []keys.Place
 	// Locked is as in a Request.
 	Locked []lock.Lock
 	// Deltas are only of a call, and in the order of Writes.
@@ -246,7 +248,7 @@ func (s *source) Get(key keys.Key) []byte {
 	if value, shown := s.t.rangeCache.get(key); shown {
 		return value
 	}
-	if value, known := s.t.own.lookUp(key, key.Hash()); known {
+	if value, known := s.t.own.lookUp(key, key.Hash(), 0); known {
 		return s.keep(item, key, value)
 	}
 	vacantAt, knownAbsent := s.t.knownAbsent(key)

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
@@ -69,6 +70,7 @@ type resident struct {
 	// These are reused from one entry of the log to the next.
 	commits [maxBatch]commitlog.Commit
 	hashes  []uint64
+	lines   prefetch.Queue
 }
 
 func (a *Adjudicator) beginRows(epoch cluster.EpochNumber, generation uint64, at clock.Timestamp) {
@@ -179,24 +181,25 @@ func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
 			break
 		}
 	}
-	for i := range n { // A prefetch waits for its walk of the page tables, so those overlap only if they are close together.
+	for i := range n {
 		for k := range min(len(r.commits[i].Writes), smallTxn) {
-			r.WarmInsert(&r.commits[i].Writes[k])
+			r.WarmInsert(&r.commits[i].Writes[k], &r.lines)
 		}
 	}
+	r.lines.Flush()
 	r.Warm(hashes)
 	r.hashes = hashes
 	return r.commits[:n]
 }
 
 // lookUp returns a key's newest value, if that is in memory. It lasts until the table is next changed.
-func (th *thread) lookUp(key keys.Key, hash uint64) (value []byte, known bool) {
+func (th *thread) lookUp(key keys.Key, hash uint64, hint keys.Place) (value []byte, known bool) {
 	t := th.t
 	if t.rows == nil {
 		return nil, false
 	}
 	th.sample.note(key, t.RowLimits.SampleOneIn)
-	if value, known = t.rows.Get(key, hash); known {
+	if value, known = t.rows.GetAt(key, hash, hint); known {
 		th.hits++
 	}
 	return value, known

@@ -167,7 +167,10 @@ func (th *thread) listSome() bool {
 	r := &th.t.round
 	end := int(r.listed.Add(listAtOnce))
 	for i := end - listAtOnce; i < min(end, len(r.calls)); i++ {
-		r.places[i] = place{weight: int32(r.calls[i].routine.weight), bucket: th.list(&r.calls[i])}
+		c, l, first := &r.calls[i], &th.listed, len(th.listed.Keys)
+		r.places[i] = place{weight: int32(c.routine.weight), bucket: th.list(c)}
+		l.Hash()
+		c.hashes, c.notes = l.Hashes[first:], l.Notes[first:]
 	}
 	return end < len(r.calls)
 }
@@ -250,7 +253,7 @@ var recorders = [recorderCount]func(*term, []*order.Attempt){
 		t.rows.Warm(hashes)
 		for _, a := range commits {
 			t.sampleCall(&t.round.calls[a.Call], a.Writes)
-			t.rows.ApplyToRecords(a.Writes, a.Hashes, a.Timestamp)
+			t.rows.ApplyToRecords(a.Writes, a.Hashes, nil, a.Timestamp)
 		}
 	},
 	func(t *term, commits []*order.Attempt) {
@@ -260,11 +263,13 @@ var recorders = [recorderCount]func(*term, []*order.Attempt){
 		t.history.Settle()
 	},
 	func(t *term, commits []*order.Attempt) {
+		var lines prefetch.Queue
 		for _, a := range commits {
 			for i := range a.Writes {
-				t.rows.WarmInsert(&a.Writes[i])
+				t.rows.WarmInsert(&a.Writes[i], &lines)
 			}
 		}
+		lines.Flush()
 		for _, a := range commits {
 			t.rows.ApplyToFilters(a.Writes)
 		}

@@ -87,14 +87,17 @@ func (t *term) fillSieve(batch []call) {
 			t.own.instance(c.routine).keys(c.Arguments, &s.listed)
 			for at := first; at < len(s.listed.Keys); at, places = at+1, places>>1 {
 				if places&1 != 0 {
-					s.keys, s.hashes = append(s.keys, s.listed.Keys[at]), append(s.hashes, s.listed.Hashes[at])
+					s.keys, s.hashes = append(s.keys, s.listed.Keys[at]), append(s.hashes, s.listed.Keys[at].Hash())
 				}
 			}
 		}
 		s.ends[i] = len(s.keys)
 	}
 	t.rows.Warm(s.hashes)
-	t.warmFilters(s.keys)
+	for _, key := range s.keys {
+		t.rows.WarmFilter(key, &t.own.lines)
+	}
+	t.own.lines.Flush()
 }
 
 // awaitLacking has a call wait for those of some keys that the table of rows lacks, and reports whether there are any.

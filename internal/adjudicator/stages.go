@@ -272,7 +272,7 @@ func (r *resident) follow(c *commitlog.Commit, hashes []uint64) bool {
 		r.stages.add(c, r.Table)
 		return true
 	}
-	if r.ApplyHashed(c.Writes, hashes, c.Timestamp); role == staged.Ordinary {
+	if r.ApplyHashed(c.Writes, hashes, nil, c.Timestamp); role == staged.Ordinary {
 		return true
 	}
 	s := r.stages.find(idOf(c.Writes))

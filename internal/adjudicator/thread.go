@@ -39,7 +39,9 @@ type thread struct {
 
 	// These are reused from one attempt, or batch, to the next.
 	listed     keys.List
-	waves      [2]keys.List
+	grouped    keys.List
+	lines      prefetch.Queue
+	inBatch    listedSource
 	hashes     []uint64
 	callSource *callSource
 
@@ -139,7 +141,7 @@ func (th *thread) step() bool {
 }
 
 func (th *thread) warmGroup() {
-	t, group := th.t, &th.waves[len(th.waves)-1]
+	t, group := th.t, &th.grouped
 	group.Reset()
 	for _, i := range th.group { // Other threads have decoded and listed them.
 		prefetch.Slice(t.round.calls[i : i+1])
@@ -149,14 +151,14 @@ func (th *thread) warmGroup() {
 		prefetch.Slice(c.Arguments)
 		prefetch.Slice(c.listed)
 		prefetch.Slice(c.hashes)
-		prefetch.Slice(c.leads)
+		prefetch.Slice(c.notes)
 	}
 	for _, i := range th.group {
 		c := &t.round.calls[i]
 		for _, key := range c.listed {
 			prefetch.Slice(key)
 		}
-		group.Keys, group.Hashes, group.Leads = append(group.Keys, c.listed...), append(group.Hashes, c.hashes...), append(group.Leads, c.leads...)
+		group.Keys, group.Hashes, group.Notes = append(group.Keys, c.listed...), append(group.Hashes, c.hashes...), append(group.Notes, c.notes...)
 	}
 	for i, key := range group.Keys {
 		th.overlay.view.Warm(key, group.Hashes[i])
@@ -215,7 +217,9 @@ func needsTheCore(result *Result) bool {
 }
 
 // leave has the core begin anew with a call.
-func (th *thread) leave(c *call) { th.left = append(th.left, func() { th.t.runCall(c) }) }
+func (th *thread) leave(c *call) {
+	th.left = append(th.left, func() { th.t.runCall(c, th.t.own.callSource) })
+}
 
 // orderPending commits the pending attempts that still hold, and that nothing is in the way of.
 func (th *thread) orderPending() {

@@ -63,6 +63,13 @@ type routine struct {
 
 // split returns the key of a call's name, or nil, and SQL's part of its arguments.
 func (r *routine) split(arguments []byte) (name keys.Key, rest []byte, ok bool) {
+	if len(arguments) > 0 && arguments[0] == 0 {
+		return nil, arguments[1:], true
+	}
+	return r.splitNamed(arguments)
+}
+
+func (r *routine) splitNamed(arguments []byte) (name keys.Key, rest []byte, ok bool) {
 	size, n := binary.Uvarint(arguments)
 	if n <= 0 || size > uint64(len(arguments)-n) {
 		return nil, nil, false

@@ -81,9 +81,9 @@ func (m ReadMode) Stronger(other ReadMode) ReadMode {
 	return m
 }
 
-func (m ReadMode) strength() strength {
-	return [...]strength{ForKeyShare: keyShare, ForShare: share, ForNoKeyUpdate: noKeyUpdate, ForUpdate: update}[m]
-}
+var strengths = [...]strength{ForKeyShare: keyShare, ForShare: share, ForNoKeyUpdate: noKeyUpdate, ForUpdate: update}
+
+func (m ReadMode) strength() strength { return strengths[m] }
 
 // LockPolicy says what a read for update does about a row that another transaction has locked.
 type LockPolicy uint8

@@ -40,7 +40,7 @@ func init() {
 		}},
 		{name: "calls-stay-out-of-the-history", edits: []edit{
 			{"adjudicator/decide.go", "	if role == staged.Ordinary && t.board", "	if c.Request == t.calls.last { t.noteWrites(c.Writes) } else if role == staged.Ordinary && t.board"},
-			{"adjudicator/calls.go", "	t.recordHashed(&commit, result.Hashes, result.Locked, floor)", "	t.calls.last = c.ID; t.recordHashed(&commit, result.Hashes, result.Locked, floor); t.calls.last = 1 << 60"},
+			{"adjudicator/calls.go", "	t.recordHashed(&commit, result.Hashes, result.Places, result.Locked, floor)", "	t.calls.last = c.ID; t.recordHashed(&commit, result.Hashes, result.Places, result.Locked, floor); t.calls.last = 1 << 60"},
 			{"adjudicator/calls.go", "type calling struct {", "type calling struct { last uint64;"},
 			{"adjudicator/adjudicator.go", "schema: 1}", "schema: 1, last: 1 << 60}"},
 		}},

@@ -22,7 +22,7 @@ func init() {
 			{"sql/fused/tx.go", "; !r.known {", "; !r.known || r.op == keys.Update {"},
 		}},
 		{name: "fused-program-hides-its-columns", edits: []edit{
-			{"sql/fused/fields.go", "changed |= keys.Column(i)", "changed |= keys.NoColumns"},
+			{"sql/fused/assemble.go", "made.column = keys.Column(i)", "made.column = keys.NoColumns"},
 		}},
 		{name: "patch-hides-its-columns", edits: []edit{
 			{"sql/exec/point.go", "p.replace(f, f.found.key, changed)", "p.replace(f, f.found.key, changed&keys.NoColumns)"},

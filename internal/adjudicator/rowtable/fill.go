@@ -72,24 +72,10 @@ func (t *Table) hashSome(rows []recent.Row, room *[warmAtOnce]uint64) []uint64 {
 	return hashes
 }
 
-// fillQuickly is fill for the usual row, which is new, is kept whole and fits in its queue's last segment. It does nothing for any other,
-// and reports false. The record is not below the horizon, and so not void.
+// fillQuickly is fill for the usual row. It does nothing for any other, and reports false.
 func (t *Table) fillQuickly(to queueID, hash uint64, row *recent.Row, at clock.Timestamp) bool {
-	kind, value := t.kindOf(row.Key, row.Value)
-	size, p := recordSize(len(row.Key), len(value)), t.index.part(hash)
-	if at > t.through || at < t.horizon || len(row.Key) > t.maxRow || t.index.count == t.index.limit || !t.fits(to, size) {
+	if at > t.through || at < t.horizon || !t.insertQuickly(to, hash, row.Key, row.Value, at) {
 		return false
-	}
-	free := p.vacancy(hash)
-	if free == nil {
-		return false
-	}
-	place := t.extend(to, size)
-	r := t.record(place)
-	r.begin(size, row.Key, 0)
-	r.set(at, kind, value)
-	if t.index.put(p, free, slotOf(hash, place)); t.index.hasMoved() {
-		t.lent = 0
 	}
 	t.filledAt = max(t.filledAt, at)
 	return true

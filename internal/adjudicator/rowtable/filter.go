@@ -146,14 +146,14 @@ func (s *filters) lackPrefix(prefix keys.Key) bool {
 }
 
 // warm asks for what a look-up will read, or else add, which for a whole key is only the last layer.
-func (s *filters) warm(key keys.Key, toAdd bool) {
+func (s *filters) warm(key keys.Key, toAdd bool, lines *prefetch.Queue) {
 	for _, f := range s.of(key.Table()) {
 		hash, first := f.hashOf(key), 0
 		if toAdd && f.Prefix == 0 {
 			first = max(len(f.layers)-1, 0)
 		}
 		for i := first; i < len(f.layers); i++ {
-			prefetch.Line(f.layers[i].block(hash))
+			prefetch.Add(lines, f.layers[i].block(hash))
 		}
 	}
 }

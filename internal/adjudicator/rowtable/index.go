@@ -4,8 +4,6 @@ import (
 	"math"
 	"math/bits"
 	"runtime"
-
-	"tidewater/internal/base/prefetch"
 )
 
 const (
@@ -93,27 +91,23 @@ func (x *index) level(n int) []slot {
 func (x *index) partNumber(hash uint64) int { return int(hash >> 32 * uint64(len(x.parts)) >> 32) }
 func (x *index) part(hash uint64) *part     { return &x.parts[x.partNumber(hash)] }
 
-// first returns the slot at which a search begins.
-func (x *index) first(hash uint64) slot {
+// home returns the slot at which a search begins.
+func (x *index) home(hash uint64) *slot {
 	slots := x.part(hash).slots
-	return slots[hash&uint64(len(slots)-1)]
+	return &slots[hash&uint64(len(slots)-1)]
 }
 
-// prefetch asks for that slot.
-func (x *index) prefetch(hash uint64) {
-	slots := x.part(hash).slots
-	prefetch.Line(&slots[hash&uint64(len(slots)-1)])
-}
+func (x *index) first(hash uint64) slot { return *x.home(hash) }
 
-// likelyPlace returns the place of the first record that may have a hash, or else 0.
-func (x *index) likelyPlace(hash uint64) int {
+// likelyPlace returns the place of the first record that may have a hash.
+func (x *index) likelyPlace(hash uint64) (place int, found bool) {
 	slots, tag := x.part(hash).slots, tagOf(hash)
 	for i, mask := tag, uint64(len(slots)-1); slots[i&mask] != 0; i++ {
 		if s := slots[i&mask]; s.tag() == tag {
-			return s.place()
+			return s.place(), true
 		}
 	}
-	return 0
+	return 0, false
 }
 
 // warmToChange takes the cache misses of adding or removing some hashes. Both go on to the next free slot, which is often in the next line.

@@ -179,8 +179,9 @@ func BenchmarkFilter(b *testing.B) {
 			}
 			start := time.Now()
 			for _, key := range batch {
-				table.filters.warm(key, false)
+				table.filters.warm(key, false, &table.lines)
 			}
+			table.lines.Flush()
 			for _, key := range batch {
 				if !table.filters.lack(key) {
 					missed++

@@ -24,10 +24,13 @@ type model struct {
 	// pieces are those of the open stage, which began at firstPiece.
 	pieces     []keys.Write
 	firstPiece clock.Timestamp
+	// places go by the keys, and hinted counts the rows that they have given.
+	places map[string]keys.Place
+	hinted int
 }
 
 func newModel(limit int) *model {
-	return &model{Table: New(0, limit), snapshots: []map[string][]byte{{}}, written: [][]keys.Key{nil}}
+	return &model{Table: New(0, limit), snapshots: []map[string][]byte{{}}, written: [][]keys.Key{nil}, places: map[string]keys.Place{}}
 }
 
 func (m *model) now() map[string][]byte { return m.snapshots[len(m.snapshots)-1] }
@@ -41,7 +44,28 @@ func (m *model) next(writes []keys.Write, small ...keys.Key) clock.Timestamp {
 	return m.Through() + 1
 }
 
-func (m *model) commit(w keys.Write) { m.Apply([]keys.Write{w}, m.next([]keys.Write{w}, w.Key)) }
+func (m *model) commit(w keys.Write) {
+	m.ApplyHashed([]keys.Write{w}, nil, []keys.Place{m.places[string(w.Key)]}, m.next([]keys.Write{w}, w.Key))
+}
+
+// seek gives a key the Place of another, which is mostly the same one. It keeps that for far longer than a batch would.
+func (m *model) seek(key, as keys.Key) {
+	l := keys.List{Room: 1}
+	l.Add(as, nil)
+	l.Hash()
+	m.Seek(&l, 0, &m.lines)
+	m.places[string(key)] = l.Notes[0].Place
+}
+
+// getListed is a call's look-up of a key that may have a Place.
+func (m *model) getListed(key keys.Key) (value []byte, known bool) {
+	hint := m.places[string(key)]
+	if value = m.ValueAt(key, hint); value != nil {
+		m.hinted++
+		return value, true
+	}
+	return m.GetAt(key, key.Hash(), hint)
+}
 
 // stage commits a piece of one key.
 func (m *model) stage(w keys.Write) {
@@ -117,6 +141,11 @@ func TestTableNeverContradictsTheDatabase(t *testing.T) {
 			if w.Op != keys.Delete {
 				w.Value = bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(10)))
 			}
+			if n := random.IntN(16); n == 0 {
+				m.seek(key, anyKey())
+			} else if n < 6 {
+				m.seek(key, key)
+			}
 			switch n := random.IntN(120); {
 			case n < 40:
 				m.commit(w)
@@ -150,7 +179,10 @@ func TestTableNeverContradictsTheDatabase(t *testing.T) {
 			case n < 84:
 				m.Sweep(1 + random.IntN(4))
 			default:
-				value, known := m.get(key)
+				value, known := m.getListed(key)
+				if _, plainly := m.get(key); known != plainly {
+					t.Fatalf("seed %d, step %d: %x is known only with a hint, or only without", seed, step, key)
+				}
 				if known && !sameValue(value, want) {
 					t.Fatalf("seed %d, step %d: %x has %x, and the table says %x", seed, step, key, want, value)
 				}
@@ -159,7 +191,7 @@ func TestTableNeverContradictsTheDatabase(t *testing.T) {
 				}
 			}
 		}
-		if err := m.Check(); err != nil || hits == 0 || m.Usage().Bytes > limit {
+		if err := m.Check(); err != nil || hits == 0 || m.hinted == 0 || m.Usage().Bytes > limit {
 			t.Fatalf("seed %d: %v, with %d hits and %d of %d bytes", seed, err, hits, m.Usage().Bytes, limit)
 		}
 	}

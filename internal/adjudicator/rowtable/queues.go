@@ -149,6 +149,7 @@ func (t *Table) makeRoom(to queueID, size int) {
 func (t *Table) recycle(from, to queueID, enough uint8) {
 	q := &t.queues[from]
 	number := q.numbers[0]
+	t.recycled++
 	// The records that stay may need this very segment.
 	t.scratch = append(t.scratch[:0], t.content(number)...)
 	q.numbers, t.free, t.all[number] = q.numbers[1:], append(t.free, number), segment{}

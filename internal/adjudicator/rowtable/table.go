@@ -60,7 +60,10 @@ type Table struct {
 	voided []voided
 
 	evicted uint64
-	hashes  []uint64
+	// recycled counts the segments that have been emptied (places.go).
+	recycled keys.Place
+	lines    prefetch.Queue
+	hashes   []uint64
 }
 
 // New returns a table that will be shown every write above a timestamp, and takes at most so many bytes. It takes them as it fills.
@@ -125,9 +128,17 @@ func (t *Table) locate(key keys.Key, hash uint64) (record, int) {
 // Get returns a key's value, which is nil if it has no row, or false if that is not in memory. hash is the key's Hash.
 // The value lasts until the table is next changed.
 func (t *Table) Get(key keys.Key, hash uint64) (value []byte, known bool) {
+	return t.GetAt(key, hash, 0)
+}
+
+// GetAt is Get for a key that may have a Place. If it had no record, its filter is asked first.
+func (t *Table) GetAt(key keys.Key, hash uint64, hint keys.Place) (value []byte, known bool) {
+	if hint == noRecord && t.lacks(key) {
+		return nil, true
+	}
 	r, _ := t.find(key, hash)
 	if r == nil {
-		return nil, t.lacks(key)
+		return nil, hint != noRecord && t.lacks(key)
 	}
 	r.use()
 	return r.value(), r.kind() != opaque
@@ -139,14 +150,6 @@ func (t *Table) Peek(key keys.Key) (value []byte, known bool) {
 		return r.value(), r.kind() != opaque
 	}
 	return nil, t.lacks(key)
-}
-
-// Glance returns a key's value if it has a record, for a hint.
-func (t *Table) Glance(key keys.Key, hash uint64) []byte {
-	if r, _ := t.locate(key, hash); r != nil {
-		return r.value()
-	}
-	return nil
 }
 
 // AsOf returns when a key was last written or filled, or 0 if it has no record, for a hint.
@@ -174,47 +177,34 @@ func (t *Table) Wants(key keys.Key, hash uint64) bool {
 	return r == nil && len(key) <= t.maxRow && !t.lacks(key)
 }
 
-// Warm reads what look-ups of some keys will, so that the processor waits for all those cache misses at once.
-func (t *Table) Warm(hashes []uint64) {
-	sum := uint64(0)
-	for _, hash := range hashes {
-		sum += uint64(t.index.first(hash))
-	}
-	for _, hash := range hashes {
-		place := t.index.likelyPlace(hash)
-		prefetch.Line(&t.arena[place])
-		prefetch.Line(&t.arena[min(place+3*headerLen, len(t.arena)-1)])
-	}
-	runtime.KeepAlive(sum) // The compiler would otherwise drop the reads.
-}
-
-// WarmFilter is Warm for the filter of a key's table, if that has one.
-func (t *Table) WarmFilter(key keys.Key) { t.filters.warm(key, false) }
-
-// WarmInsert is WarmFilter for applying a write, which reads less of the filter than a look-up does.
-func (t *Table) WarmInsert(w *keys.Write) {
+// WarmInsert is Warm for what applying a write reads of its table's filters.
+func (t *Table) WarmInsert(w *keys.Write, lines *prefetch.Queue) {
 	if w.Op == keys.Insert {
-		t.filters.warm(w.Key, true)
+		t.filters.warm(w.Key, true, lines)
 	}
 }
 
 // Expect asks for what applying some writes will read, given the hashes of their keys. A transaction has seldom read the index entries that it adds.
 func (t *Table) Expect(writes []keys.Write, hashes []uint64) {
-	for i := 0; i < len(writes) && len(writes) > fewWrites; i++ {
+	if len(writes) <= fewWrites {
+		return
+	}
+	for i := range writes {
 		if w := &writes[i]; w.Op != keys.Update {
-			t.index.prefetch(hashes[i])
-			t.WarmInsert(w)
+			prefetch.Add(&t.lines, t.index.home(hashes[i]))
+			t.WarmInsert(w, &t.lines)
 		}
 	}
+	t.lines.Flush()
 }
 
 // Apply shows the table the next commit.
-func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) { t.ApplyHashed(writes, nil, ts) }
+func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) { t.ApplyHashed(writes, nil, nil, ts) }
 
-// ApplyHashed is Apply for a caller who may have the hashes of the keys.
-func (t *Table) ApplyHashed(writes []keys.Write, known []uint64, ts clock.Timestamp) {
+// ApplyHashed is Apply for a caller who may have the hashes of the keys, and the Places of the first few.
+func (t *Table) ApplyHashed(writes []keys.Write, known []uint64, places []keys.Place, ts clock.Timestamp) {
 	t.ApplyToFilters(writes)
-	t.ApplyToRecords(writes, known, ts)
+	t.ApplyToRecords(writes, known, places, ts)
 	t.JoinHalves()
 }
 
@@ -229,6 +219,9 @@ func (t *Table) ApplyToFilters(writes []keys.Write) {
 
 // JoinHalves shows the filters the few writes of which only the records could tell that they matter.
 func (t *Table) JoinHalves() {
+	if len(t.forFilters) == 0 {
+		return
+	}
 	for _, key := range t.forFilters {
 		if table, dropped := key.DroppedTable(); dropped {
 			t.filters.dropAll(table) // Its rows are left to be evicted, since its id is never used again.
@@ -239,16 +232,22 @@ func (t *Table) JoinHalves() {
 }
 
 // ApplyToRecords is the other half. The keys must last until JoinHalves.
-func (t *Table) ApplyToRecords(writes []keys.Write, known []uint64, ts clock.Timestamp) {
+func (t *Table) ApplyToRecords(writes []keys.Write, known []uint64, places []keys.Place, ts clock.Timestamp) {
 	t.require(ts > t.through, &errTimeFalls)
 	t.through = ts
 	if len(writes) <= bulkWrites {
 		for i := range writes {
-			w, to := &writes[i], written
-			if w.Op == keys.Update {
-				to = used
+			w, hash, hint := &writes[i], keys.HashAt(writes, known, i), keys.Place(0)
+			if i < len(places) {
+				hint = places[i]
 			}
-			t.apply(w, keys.HashAt(writes, known, i), to)
+			switch {
+			case t.applyQuickly(w, hash, hint):
+			case w.Op == keys.Update:
+				t.apply(w, hash, used)
+			default:
+				t.apply(w, hash, written)
+			}
 		}
 		return
 	}
@@ -335,6 +334,31 @@ func (t *Table) insert(to queueID, hash uint64, row recent.Row, uses uint8) {
 	if t.index.add(hash, place); t.index.hasMoved() {
 		t.lent = 0
 	}
+}
+
+// insertQuickly is insert for a key that turns out to have no record, and whose record fits in its queue's last segment. It does nothing
+// for any other, and reports false. The timestamp must not be below the horizon, so the record is not void.
+func (t *Table) insertQuickly(to queueID, hash uint64, key keys.Key, value []byte, at clock.Timestamp) bool {
+	kind, value := t.kindOf(key, value)
+	size, p := recordSize(len(key), len(value)), t.index.part(hash)
+	if len(key) > t.maxRow || t.index.count == t.index.limit || !t.fits(to, size) {
+		return false
+	}
+	free := p.vacancy(hash)
+	if free == nil {
+		return false
+	}
+	place := t.extend(to, size)
+	r := t.record(place)
+	r.begin(size, key, 0)
+	r.set(at, kind, value)
+	if t.index.put(p, free, slotOf(hash, place)); t.index.hasMoved() {
+		t.lent = 0
+	}
+	if to == written {
+		prefetch.Ahead(t.arena, place) // Much other work comes between these.
+	}
+	return true
 }
 
 func (t *Table) remove(hash uint64, place int) {

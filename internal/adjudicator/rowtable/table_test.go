@@ -180,8 +180,9 @@ func BenchmarkFare(b *testing.B) {
 				if warmed {
 					table.Warm(hashes[:])
 					for i := range writes {
-						table.WarmFilter(writes[i].Key)
+						table.WarmFilter(writes[i].Key, &table.lines)
 					}
+					table.lines.Flush()
 				}
 				for i := 0; i < len(writes); i += 2 {
 					table.Get(writes[i].Key, hashes[i])

@@ -11,7 +11,7 @@ package keys
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -142,6 +142,21 @@ func (t Table) InChangeFeed() bool { return t >= FirstUserTable || t == EmptiedT
 // BucketOf returns the bucket of all keys whose first column has this encoding.
 func BucketOf(first []byte) Bucket { return Bucket(xxhash.Sum64(first)) }
 
+// BucketOfShort is BucketOf for a column of up to seven bytes, which are in a word from its lowest on. It is the end of xxHash.
+func BucketOfShort(first uint64, size int) Bucket {
+	const prime1, prime2, prime3, prime5 = 11400714785074694791, 14029467366897019727, 1609587929392839161, 2870177450012600261
+	h := prime5 + uint64(size)
+	if size >= 4 {
+		h, first, size = bits.RotateLeft64(h^uint64(uint32(first))*prime1, 23)*prime2+prime3, first>>32, size-4
+	}
+	for ; size > 0; size-- {
+		h, first = bits.RotateLeft64(h^uint64(uint8(first))*prime5, 11)*prime1, first>>8
+	}
+	h = (h ^ h>>33) * prime2
+	h = (h ^ h>>29) * prime3
+	return Bucket(h ^ h>>32)
+}
+
 // Bucket returns the key's bucket.
 func (k Key) Bucket() Bucket { return Bucket(k[0]) }
 
@@ -150,23 +165,6 @@ func (k Key) Table() Table { return Table(binary.BigEndian.Uint32(k[1:])) }
 
 // Columns returns the encoded columns, by which the keys of a table are ordered.
 func (k Key) Columns() []byte { return k[HeaderLen:] }
-
-var hashSeed = maphash.MakeSeed()
-
-// Hash returns a hash of the whole key. Its seed is this process's secret, or a client could choose a million keys with
-// one hash. So no result may depend on it.
-func (k Key) Hash() uint64 { return maphash.Bytes(hashSeed, k) }
-
-// HashAt returns the Hash of a write's key. hashes has those of all the writes, or is empty.
-func HashAt(writes []Write, hashes []uint64, i int) uint64 {
-	if len(hashes) > 0 {
-		return hashes[i]
-	}
-	return writes[i].Key.Hash()
-}
-
-// StableHash is the same in every run. It is for caches, in which a collision costs no more than a miss.
-func (k Key) StableHash() uint64 { return xxhash.Sum64(k) }
 
 // Span is the keys of one table whose columns lie in [Start, End).
 type Span struct {

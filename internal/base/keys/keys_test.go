@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -91,6 +92,32 @@ func TestImpossibleWritesAreRefused(t *testing.T) {
 	for _, w := range []Write{{Insert, key[:HeaderLen-1], []byte{}, Whole}, {0, key, []byte{}, Whole}, {Delete + 1, key, nil, Whole}, {Update, key, nil, Whole}, {Delete, key, []byte{}, Whole}} {
 		if wire.Decode(wire.Append(nil, &w), new(Write)) == nil {
 			t.Errorf("%d of %x to %#v was taken", w.Op, w.Key, w.Value)
+		}
+	}
+}
+
+func TestShortColumnHasTheSameBucketInAWord(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10_000 {
+		size := 1 + random.IntN(7)
+		word := random.Uint64() >> (64 - 8*size)
+		if column := binary.LittleEndian.AppendUint64(nil, word)[:size]; BucketOfShort(word, size) != BucketOf(column) {
+			t.Fatalf("%x is in bucket %d, and as a word in %d", column, BucketOf(column), BucketOfShort(word, size))
+		}
+	}
+}
+
+func TestEachBitOfAKeyAndItsLengthChangeItsHash(t *testing.T) {
+	seen := map[uint64]Key{}
+	for size := HeaderLen; size <= 40; size++ {
+		for bit := range 8*size + 1 {
+			key := make(Key, size+1)
+			key[bit/8] = 1 << (bit % 8)
+			key = key[:size]
+			if other, repeated := seen[key.Hash()]; repeated {
+				t.Fatalf("%x and %x have one hash", key, other)
+			}
+			seen[key.Hash()] = key
 		}
 	}
 }

@@ -15,3 +15,15 @@ next:
 	SUBQ $64, BX
 	JG   next
 	RET
+
+TEXT ·eachLine(SB), NOSPLIT, $0-16
+	MOVQ first+0(FP), AX
+	MOVQ count+8(FP), BX
+
+next:
+	MOVQ (AX), CX
+	PREFETCHT0 (CX)
+	ADDQ $8, AX
+	DECQ BX
+	JG   next
+	RET

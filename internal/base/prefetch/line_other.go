@@ -8,3 +8,5 @@ import "runtime"
 func line(first *byte) { runtime.KeepAlive(*first) }
 
 func linesToWrite(*byte, uintptr) {}
+
+func eachLine(*uintptr, int) {}

@@ -1,8 +1,12 @@
 package fused
 
-import "slices"
+import (
+	"slices"
 
-// maxNodes keeps the places of instructions within their fields.
+	"tidewater/internal/base/keys"
+)
+
+// maxNodes bounds the time that a program takes to make, and to run.
 const maxNodes = 1 << 14
 
 // assembler leaves out of a Graph what nothing uses, and gives its values registers.
@@ -30,27 +34,29 @@ func (g *Graph) Assemble() *Program {
 		a.program.params = append(a.program.params, a.register(v))
 	}
 	// The first instruction gives up, for all the paths that do.
-	places, kept := map[*node]uint16{}, []*node(nil)
+	places, kept := map[*node]int{}, []*node(nil)
 	for _, n := range g.nodes {
 		if a.isNeeded(n) && n.op != opGiveUp {
 			kept = append(kept, n)
-			places[n] = uint16(len(kept))
+			places[n] = len(kept)
 		}
 	}
-	placeOf := func(n *node) uint16 {
+	p := a.program
+	p.code = make([]instruction, 1+len(kept))
+	instructionOf := func(n *node) *instruction {
 		for n != nil && !a.isNeeded(n) {
 			n = n.next
 		}
-		return places[n]
+		return &p.code[places[n]]
 	}
-	p := a.program
-	p.code, p.start = make([]instruction, 1, 1+len(kept)), placeOf(g.first)
+	p.start = instructionOf(g.first)
 	for _, n := range kept {
-		in := a.instruction(n)
-		in.next, in.other = placeOf(n.next), placeOf(n.other)
-		p.code = append(p.code, in)
+		in := instructionOf(n)
+		*in = a.instruction(n)
+		in.next, in.other = instructionOf(n.next), instructionOf(n.other)
 	}
-	if p.listed, p.boxedConstants = a.list(), len(p.boxes); a.fails {
+	a.makeSites()
+	if p.boxedConstants = len(p.boxes); a.fails {
 		return nil
 	}
 	return p
@@ -110,7 +116,7 @@ func (a *assembler) key(k keyNode) key {
 }
 
 func (a *assembler) instruction(n *node) instruction {
-	in := instruction{op: n.op, detail: n.detail, to: a.register(n.to), a: a.register(n.a), b: a.register(n.b)}
+	in := instruction{op: n.op, detail: n.detail, site: n.site, to: a.register(n.to), a: a.register(n.a), b: a.register(n.b)}
 	if n.op < opRead && n.op != opSend && n.op != opCall && n.op != opBranchOnNull {
 		return in
 	}
@@ -121,11 +127,14 @@ func (a *assembler) instruction(n *node) instruction {
 	if in.operands = o; n.op < opRead {
 		return in
 	}
-	o.access, o.key, o.old, o.entry, o.row = n.access, a.key(a.sites[n.site]), a.key(n.old), a.key(n.entry), layoutOf(len(n.fields))
+	o.access, o.old, o.entry, o.row = n.access, a.key(n.old), a.key(n.entry), layoutOf(len(n.fields))
 	// A read stops after the last field, and the last column of the key, that is used.
 	fields, columns := 0, 0
 	for i, f := range n.fields {
-		made := field{kind: f.kind, varint: f.kind.IsVarint(), value: a.ifUsed(f.value), old: a.ifUsed(f.old), set: f.set}
+		made := field{kind: f.kind, varint: f.kind.IsVarint(), value: a.ifUsed(f.value), old: a.ifUsed(f.old)}
+		if f.set {
+			made.column = keys.Column(i)
+		}
 		if o.fields = append(o.fields, made); n.op != opRead || made.value != 0 || made.old != 0 {
 			fields = i + 1
 		}

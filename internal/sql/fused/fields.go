@@ -3,6 +3,7 @@ package fused
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/types"
@@ -34,14 +35,14 @@ type field struct {
 	varint bool
 	// A write takes the field from value. old is as the row had it, and raw unless the field is a varint.
 	value, old register
-	// set says that an update may change it.
-	set bool
+	// column is its own if an update may change it, and otherwise 0.
+	column keys.ColumnMask
 }
 
 // varintAt returns the number at a place, and the next place, which is beyond the value if that is corrupt.
 func varintAt(value []byte, at int) (n int64, next int) {
 	var u uint64
-	for shift := 0; at < len(value); shift += 7 {
+	for shift := 0; uint(at) < uint(len(value)); shift += 7 {
 		b := value[at]
 		if at, u = at+1, u|uint64(b&0x7f)<<(shift&63); b < 0x80 {
 			return int64(u>>1) ^ -int64(u&1), at
@@ -56,9 +57,23 @@ func (r *registers) decode(o *operands, value []byte, slab *types.Slab) bool {
 	if !usual {
 		return false
 	}
-	at := int(o.row.header)
-	for _, f := range o.fields {
-		kind, n := types.KindNull, int64(0)
+	at, fields := int(o.row.header), o.fields
+	// This first loop calls nothing, so it keeps all in the processor's registers.
+	for ; len(fields) > 0 && nulls&1 == 0 && fields[0].varint; fields, nulls = fields[1:], nulls>>1 {
+		var n int64
+		if n, at = varintAt(value, at); fields[0].value != 0 {
+			r.kind[fields[0].value], r.n[fields[0].value] = fields[0].kind, n
+		}
+	}
+	if len(fields) > 0 {
+		at = r.decodeRest(fields, value, at, nulls, slab)
+	}
+	return at <= len(value)
+}
+
+func (r *registers) decodeRest(fields []field, value []byte, at int, nulls uint64, slab *types.Slab) (next int) {
+	for i := range fields {
+		f, kind, n := &fields[i], types.KindNull, int64(0)
 		switch {
 		case nulls&1 != 0:
 			r.kind[f.old] = types.KindNull
@@ -73,10 +88,10 @@ func (r *registers) decode(o *operands, value []byte, slab *types.Slab) bool {
 			r.kind[f.value], r.n[f.value] = kind, n
 		}
 	}
-	return at <= len(value)
+	return at
 }
 
-func (r *registers) decodeOther(f field, value []byte, at int, slab *types.Slab) (next int) {
+func (r *registers) decodeOther(f *field, value []byte, at int, slab *types.Slab) (next int) {
 	v, rest := slab.ReadField(value[min(at, len(value)):], f.kind, f.value != 0)
 	if rest == nil || f.value != 0 && !r.set(f.value, v) {
 		return len(value) + 1
@@ -100,34 +115,54 @@ func (r *registers) decodeKey(fields []keyField, columns []byte) bool {
 // encode returns a row's new value, or nil if that is too long, and what it changes of the old.
 func (r *registers) encode(t *Tx, o *operands, old []byte) (value []byte, changed keys.ColumnMask) {
 	start, changed := len(t.bytes), keys.NoColumns
-	dst := append(t.bytes, o.row.fields)
-	for range o.row.header - 1 {
-		dst = append(dst, 0)
-	}
-	for i, f := range o.fields {
-		kind, n, made := r.kind[f.value], r.n[f.value], len(dst)
-		switch kind {
+	dst := binary.LittleEndian.AppendUint64(append(t.bytes, o.row.fields), 0)[:start+int(o.row.header)]
+	for i := 0; ; i++ {
+		var more keys.ColumnMask
+		dst = slices.Grow(dst, len(o.fields)*binary.MaxVarintLen64)
+		if dst, i, more = r.encodeVarints(dst, o.fields, i); i == len(o.fields) {
+			changed |= more
+			break
+		}
+		f, made := &o.fields[i], len(dst)
+		switch kind := r.kind[f.value]; kind {
 		case types.KindNull:
 			dst[start+1+i/8] |= 1 << (i % 8)
 		case raw:
 			dst = append(dst, r.rawIn(old, f.value)...)
-		case boxed:
-			dst = types.AppendField(dst, r.boxes[n])
 		default:
-			dst = binary.AppendVarint(dst, n)
+			dst = types.AppendField(dst, r.get(f.value))
 		}
-		switch {
-		case !f.set:
-		case f.varint && kind == r.kind[f.old] && n == r.n[f.old]:
-		case !f.varint && bytes.Equal(dst[made:], r.rawIn(old, f.old)):
-		default:
-			changed |= keys.Column(i)
+		if changed |= more; f.column != 0 && (f.varint && r.kind[f.old] != r.kind[f.value] || !f.varint && !bytes.Equal(dst[made:], r.rawIn(old, f.old))) {
+			changed |= f.column
 		}
 	}
 	if t.bytes = dst; len(dst)-start > maxValue {
 		return nil, 0
 	}
 	return dst[start:len(dst):len(dst)], changed
+}
+
+// encodeVarints appends the fields from one on, as long as they are varints and not NULL, and returns the number of the next.
+// dst must have room for them all. It calls nothing, so it keeps all in the processor's registers.
+func (r *registers) encodeVarints(dst []byte, fields []field, i int) (_ []byte, next int, changed keys.ColumnMask) {
+	room, at := dst[:cap(dst)], len(dst)
+	for ; uint(i) < uint(len(fields)); i++ {
+		f := &fields[i]
+		kind, n := r.kind[f.value], r.n[f.value]
+		if !f.varint || kind == types.KindNull || kind >= boxed {
+			break
+		}
+		if n != r.n[f.old] || kind != r.kind[f.old] {
+			changed |= f.column
+		}
+		u := uint64(n<<1 ^ n>>63)
+		for ; u >= 0x80; u, at = u>>7, at+1 {
+			room[at] = byte(u) | 0x80
+		}
+		room[at] = byte(u)
+		at++
+	}
+	return room[:at], i, changed
 }
 
 func (r *registers) rawIn(value []byte, at register) []byte {

@@ -18,6 +18,8 @@ type keyNode struct {
 }
 
 type rowNode struct {
+	// A site stands for a key. All instructions that make theirs from the same values have the same.
+	site uint8
 	access
 	fields     []fieldNode
 	inKey      []keyFieldNode

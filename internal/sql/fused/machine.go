@@ -11,7 +11,7 @@ import (
 func (p *Program) Run(t *Tx) (count int64, finished bool) {
 	p.rowAt, p.sent = [maxSites]uint8{}, nil
 	for at := p.start; ; {
-		in := &p.code[at]
+		in := at
 		at = in.next
 		switch in.op {
 		case opGiveUp:
@@ -22,7 +22,15 @@ func (p *Program) Run(t *Tx) (count int64, finished bool) {
 			p.sent = in.list
 		case opMove:
 			p.kind[in.to], p.n[in.to] = p.kind[in.a], p.n[in.a]
-		case opAdd, opSubtract, opMultiply, opDivide, opModulo:
+		case opAdd:
+			if n, ok := builtin.AddInts(p.n[in.a], p.n[in.b]); !p.setInt(in, n, ok) {
+				return 0, false
+			}
+		case opSubtract:
+			if n, ok := builtin.SubtractInts(p.n[in.a], p.n[in.b]); !p.setInt(in, n, ok) {
+				return 0, false
+			}
+		case opMultiply, opDivide, opModulo:
 			if !p.compute(in) {
 				return 0, false
 			}
@@ -72,19 +80,21 @@ func (p *Program) Run(t *Tx) (count int64, finished bool) {
 
 func fits(n int64, spareBits uint8) bool { return n<<(spareBits&63)>>(spareBits&63) == n }
 
+// setInt gives an operator its result, unless an operand is NULL. It reports false if that has failed, or is not of its type.
+func (p *Program) setInt(in *instruction, n int64, ok bool) bool {
+	kind := types.KindInt
+	if p.kind[in.a] == types.KindNull || p.kind[in.b] == types.KindNull {
+		kind, n, ok = types.KindNull, 0, true
+	}
+	p.kind[in.to], p.n[in.to] = kind, n
+	return ok && n<<(in.detail&63)>>(in.detail&63) == n
+}
+
 // compute reports false for an overflow, and for a divisor that may make one.
 func (p *Program) compute(in *instruction) bool {
-	if p.kind[in.a] == types.KindNull || p.kind[in.b] == types.KindNull {
-		p.kind[in.to], p.n[in.to] = types.KindNull, 0
-		return true
-	}
 	x, y := p.n[in.a], p.n[in.b]
 	n, ok := int64(0), false
 	switch {
-	case in.op == opAdd:
-		n, ok = builtin.AddInts(x, y)
-	case in.op == opSubtract:
-		n, ok = builtin.SubtractInts(x, y)
 	case in.op == opMultiply:
 		n = x * y
 		ok = x == 0 || x != math.MinInt64 && y != math.MinInt64 && n/x == y
@@ -94,8 +104,7 @@ func (p *Program) compute(in *instruction) bool {
 	default:
 		n, ok = x%y, true
 	}
-	p.kind[in.to], p.n[in.to] = types.KindInt, n
-	return ok && fits(n, in.detail)
+	return p.setInt(in, n, ok)
 }
 
 func (p *Program) compare(in *instruction) Verdicts {

@@ -13,16 +13,17 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-// Program is for one goroutine at a time, since it has its registers. Only its Leads may be shared.
+// Program is for one goroutine at a time, since it has its registers. Only its Origins may be shared.
 type Program struct {
 	code  []instruction
-	start uint16
+	start *instruction
 	// params has the register of each parameter.
 	params []register
 	// sent is the row that the last run has sent, or nil.
 	sent []register
-	// listed are the keys that follow from the parameters.
-	listed []listedKey
+	// listed are the sites whose keys follow from the parameters.
+	sites  []site
+	listed []*site
 	// rowAt has the number of each site's row in the Tx, or 0 if the run has yet to come to it.
 	rowAt [maxSites]uint8
 	registers
@@ -76,8 +77,10 @@ type instruction struct {
 	// detail is a comparison's Verdicts, or the bits that an integer type has fewer than 64.
 	detail   uint8
 	to, a, b register
-	// next is the place of the instruction that follows, and other that of the one to which it may branch.
-	next, other uint16
+	// site is the number of the one whose row it is for.
+	site uint8
+	// next follows it, unless it branches to other.
+	next, other *instruction
 	*operands
 }
 
@@ -86,7 +89,6 @@ type operands struct {
 	list []register
 	call Call
 	// The rest is for rows.
-	key    key
 	fields []field
 	row    rowLayout
 	access

@@ -2,45 +2,14 @@ package fused
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
 
-// key is how a key is made from registers.
-type key struct {
-	table   keys.Table
-	columns []keyColumn
-}
-
-type keyColumn struct {
-	from  register
-	order types.Order
-}
-
-// append reports whether any column is NULL.
-func (k *key) append(dst []byte, r *registers) (_ []byte, hasNull bool) {
-	start := len(dst)
-	dst = binary.BigEndian.AppendUint32(append(dst, 0), uint32(k.table))
-	for i, c := range k.columns {
-		if r.kind[c.from] == types.KindInt && !c.order.Descending {
-			dst = types.AppendIntKey(dst, r.n[c.from])
-		} else {
-			dst, hasNull = c.order.AppendKey(dst, r.get(c.from)), hasNull || r.kind[c.from] == types.KindNull
-		}
-		if i == 0 {
-			dst[start] = byte(keys.BucketOf(dst[start+keys.HeaderLen:]))
-		}
-	}
-	return dst, hasNull
-}
-
 // access is what an instruction does with a row, beside coding its fields.
 type access struct {
-	// A site stands for a key. All instructions that make theirs from the same values have the same.
-	site uint8
 	// mode is Plain unless a read locks.
 	mode txn.ReadMode
 	// delta is that of an exec.Writer.
@@ -65,22 +34,44 @@ const (
 	unusual
 )
 
-func (p *Program) touchRow(t *Tx, in *instruction) outcome {
-	o := in.operands
-	number := p.rowAt[o.site%maxSites]
+// comeTo gives an instruction's site its row.
+func (p *Program) comeTo(t *Tx, in *instruction) outcome {
+	s := &p.sites[in.site]
+	number := p.takeListed(t, s)
 	if number == 0 {
 		start, hasNull := len(t.bytes), false
-		if t.bytes, hasNull = o.key.append(t.bytes, &p.registers); hasNull && in.op != opInsert {
+		switch t.bytes, hasNull = s.append(t.bytes, &p.registers); {
+		case !hasNull:
+			number = t.rowOf(t.since(start))
+		case in.op != opInsert:
 			return absent
 		}
-		if number = t.rowOf(t.since(start)); number == 0 || hasNull {
-			return unusual
-		}
-		p.rowAt[o.site%maxSites] = number
 	}
+	if p.rowAt[in.site%maxSites] = number; number == 0 {
+		return unusual
+	}
+	return done
+}
+
+func (p *Program) touchRow(t *Tx, in *instruction) outcome {
+	if p.rowAt[in.site%maxSites] == 0 {
+		if outcome := p.comeTo(t, in); outcome != done {
+			return outcome
+		}
+	}
+	o, number := in.operands, p.rowAt[in.site%maxSites]
 	switch in.op {
 	case opRead:
-		return p.read(t, o, number)
+		if o.mode != txn.Plain {
+			t.lock(number, o.mode)
+		}
+		switch value := t.get(number); {
+		case value == nil:
+			return absent
+		case !p.decode(o, value, &t.slab), len(o.inKey) > 0 && !p.decodeKey(o.inKey, t.key(number).Columns()):
+			return unusual
+		}
+		return done
 	case opReadEntry:
 		return p.readEntry(t, o, number, in.detail)
 	case opUpdate:
@@ -88,21 +79,7 @@ func (p *Program) touchRow(t *Tx, in *instruction) outcome {
 	case opInsert:
 		return p.insert(t, o, number)
 	}
-	return p.moveEntry(t, o, t.row(number).key)
-}
-
-func (p *Program) read(t *Tx, o *operands, number uint8) outcome {
-	value := t.get(number)
-	if o.mode != txn.Plain {
-		t.lock(number, o.mode)
-	}
-	switch {
-	case value == nil:
-		return absent
-	case !p.decode(o, value, &t.slab), len(o.inKey) > 0 && !p.decodeKey(o.inKey, t.row(number).key.Columns()):
-		return unusual
-	}
-	return done
+	return p.moveEntry(t, o, t.key(number))
 }
 
 // readEntry gives another site the row to which the entry of a unique index leads.
@@ -114,9 +91,16 @@ func (p *Program) readEntry(t *Tx, o *operands, number, rowSite uint8) outcome {
 	if len(rowKey) < keys.HeaderLen || rowKey.Table() != o.owner {
 		return unusual
 	}
-	start := len(t.bytes)
-	t.bytes = append(t.bytes, rowKey...)
-	if p.rowAt[rowSite%maxSites] = t.rowOf(t.since(start)); p.rowAt[rowSite%maxSites] == 0 {
+	at := t.ledTo(number, 0)
+	if number = 0; at != notListed && bytes.Equal(t.list.Keys[at], rowKey) {
+		number = t.addListed(at)
+	}
+	if number == 0 {
+		start := len(t.bytes)
+		t.bytes = append(t.bytes, rowKey...)
+		number = t.rowOf(t.since(start))
+	}
+	if p.rowAt[rowSite%maxSites] = number; number == 0 {
 		return unusual
 	}
 	return done

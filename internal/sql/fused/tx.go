@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxRows = 64
+	maxRows   = 64
+	notListed = -1
 	// rowWork is what is counted for each row, and for the instructions around it.
 	rowWork = 3 * txn.StepWork
 )
@@ -24,6 +25,10 @@ type Tx struct {
 	Frame func() *exec.Frame
 
 	source adjudicator.Source
+	// listing is the source, or nil. The call's own keys lie in its list from first to end.
+	listing    adjudicator.Listing
+	list       *keys.List
+	first, end int
 	// The rows are numbered from 1 to count. touched has those that it has locked or written, in the order in which it first did.
 	count   uint8
 	touched []uint8
@@ -33,14 +38,20 @@ type Tx struct {
 	result adjudicator.Result
 	hashes [maxRows]uint64
 	rows   [maxRows]row
+	// These are the result's.
+	writes        []keys.Write
+	writtenHashes [maxRows]uint64
+	places        [maxRows]keys.Place
 }
 
 type row struct {
-	key keys.Key
 	// value is the newest, if that is known.
 	value []byte
 	// update is its last, or nil.
 	update *access
+	// listed is where the list has its key. If it is notListed, the row has that itself.
+	listed int
+	key    keys.Key
 	rowState
 }
 
@@ -56,6 +67,11 @@ type rowState struct {
 // Begin starts an attempt.
 func (t *Tx) Begin(source adjudicator.Source) {
 	t.source, t.count, t.touched, t.bytes = source, 0, t.touched[:0], poison.Reuse(t.bytes)
+	if t.listing, _ = source.(adjudicator.Listing); t.listing != nil {
+		t.list, t.first, t.end = t.listing.Listed()
+	} else {
+		t.first, t.end = 0, 0
+	}
 }
 
 // since returns what has been appended to t.bytes from a place on.
@@ -65,17 +81,55 @@ func (t *Tx) since(start int) []byte { return t.bytes[start:len(t.bytes):len(t.b
 func (t *Tx) rowOf(key keys.Key) uint8 {
 	hash := key.Hash()
 	for i := t.count; i > 0; i-- {
-		if t.hashes[i%maxRows] == hash && bytes.Equal(t.row(i).key, key) {
+		if t.hashes[i%maxRows] == hash && bytes.Equal(t.key(i), key) {
 			return i
 		}
 	}
 	if t.count == maxRows-1 || len(key) > maxValue {
 		return 0
 	}
+	t.add(hash, notListed).key = key
+	return t.count
+}
+
+// addListed is rowOf for a key of the list. It also returns 0 if the Tx may have that row already.
+func (t *Tx) addListed(at int) uint8 {
+	hash := t.list.Hashes[at]
+	for i := t.count; i > 0; i-- {
+		if t.hashes[i%maxRows] == hash {
+			return 0
+		}
+	}
+	if t.count == maxRows-1 || len(t.list.Keys[at]) > maxValue {
+		return 0
+	}
+	t.add(hash, at)
+	return t.count
+}
+
+func (t *Tx) add(hash uint64, listed int) *row {
 	t.count++
 	r := t.row(t.count)
-	r.key, r.rowState, t.hashes[t.count%maxRows] = key, rowState{}, hash
-	return t.count
+	r.listed, r.rowState, t.hashes[t.count%maxRows] = listed, rowState{}, hash
+	return r
+}
+
+func (t *Tx) key(number uint8) keys.Key {
+	r := t.row(number)
+	if r.listed != notListed {
+		return t.list.Keys[r.listed]
+	}
+	return r.key
+}
+
+// ledTo returns where the list may have one of the keys to which a row has led, or notListed. The number may be 0.
+func (t *Tx) ledTo(number, offset uint8) int {
+	if from := t.row(number).listed; number != 0 && from != notListed {
+		if at := t.list.Notes[from].Led + int(offset); at < len(t.list.Notes) {
+			return at
+		}
+	}
+	return notListed
 }
 
 func (t *Tx) row(number uint8) *row { return &t.rows[number%maxRows] }
@@ -84,7 +138,11 @@ func (t *Tx) row(number uint8) *row { return &t.rows[number%maxRows] }
 func (t *Tx) get(number uint8) []byte {
 	r := t.row(number)
 	if r.uses++; !r.known {
-		r.value, r.known = t.source.Find(r.key, t.hashes[number%maxRows]), true
+		if r.known = true; r.listed != notListed {
+			r.value = t.listing.FindListed(r.listed)
+		} else {
+			r.value = t.source.Find(r.key, t.hashes[number%maxRows])
+		}
 	}
 	return r.value
 }
@@ -118,21 +176,29 @@ func (t *Tx) write(number uint8, op keys.Op, value []byte, changed keys.ColumnMa
 func (t *Tx) Result(answer []byte) *adjudicator.Result {
 	out := &t.result
 	out.Flat, out.Fused, out.Ending, out.Work, out.Answer = true, true, adjudicator.Finished, time.Duration(t.count)*rowWork, answer
-	out.Writes, out.Hashes, out.Locked, out.Deltas = out.Writes[:0], out.Hashes[:0], out.Locked[:0], out.Deltas[:0]
+	out.Locked, out.Deltas = out.Locked[:0], out.Deltas[:0]
+	if len(t.writes) < len(t.touched) {
+		t.writes = make([]keys.Write, t.count)
+	}
+	count := 0
 	for _, number := range t.touched {
 		r := t.row(number)
 		if r.lock != txn.Plain {
-			out.Locked = r.lock.AppendLock(out.Locked, r.key, r.op)
+			out.Locked = r.lock.AppendLock(out.Locked, t.key(number), r.op)
 		}
 		if r.op == 0 {
 			continue
 		}
 		if r.uses == 2 && r.update != nil && r.update.delta != nil {
-			out.Deltas = append(out.Deltas, adjudicator.Delta{Write: len(out.Writes), Code: r.update.delta})
+			out.Deltas = append(out.Deltas, adjudicator.Delta{Write: count, Code: r.update.delta})
 		}
-		out.Writes, out.Hashes = append(out.Writes, keys.Write{}), append(out.Hashes, t.hashes[number%maxRows])
-		w := &out.Writes[len(out.Writes)-1]
-		w.Op, w.Key, w.Value, w.Changed = r.op, r.key, r.value, r.wrote
+		w, place := &t.writes[count], keys.Place(0)
+		if w.Op, w.Key, w.Value, w.Changed = r.op, t.key(number), r.value, r.wrote; r.listed != notListed {
+			place = t.list.Notes[r.listed].Place
+		}
+		t.writtenHashes[count%maxRows], t.places[count%maxRows] = t.hashes[number%maxRows], place
+		count++
 	}
+	out.Writes, out.Hashes, out.Places = t.writes[:count], t.writtenHashes[:count], t.places[:count]
 	return out
 }

@@ -188,25 +188,35 @@ func cutArguments(all []byte) (formats, params, rest []byte) {
 
 // bindPlain sets the parameters, and reports false unless they are all plain, short and well formed.
 func (o *fusedOp) bindPlain(in []byte, slab *types.Slab) bool {
-	const binaryInt8, binaryInt4 = (8+1)<<1 | 1, (4+1)<<1 | 1
 	o.fused.Begin()
-	for i := range o.params {
-		switch t := &o.params[i]; {
-		case len(in) > 8 && in[0] == binaryInt8 && *t == types.Int8:
-			o.fused.SetInt(i, int64(binary.BigEndian.Uint64(in[1:])))
-			in = in[1+8:]
-		case len(in) > 4 && in[0] == binaryInt4 && *t == types.Int4:
-			o.fused.SetInt(i, int64(int32(binary.BigEndian.Uint32(in[1:]))))
-			in = in[1+4:]
-		default:
-			r := reader{data: in}
-			v, ok := readShortParam(&r, *t, slab)
-			if in = r.data; !ok || !o.fused.Set(i, v) {
-				return false
-			}
+	for i := 0; ; i++ {
+		if in, i = o.bindInts(in, i); i == len(o.params) {
+			return o.params != nil && len(in) == 0
+		}
+		r := reader{data: in}
+		v, ok := readShortParam(&r, o.params[i], slab)
+		if in = r.data; !ok || !o.fused.Set(i, v) {
+			return false
 		}
 	}
-	return o.params != nil && len(in) == 0
+}
+
+// bindInts sets the parameters from one on, as long as they are the usual integers in binary, and returns the number of the next.
+func (o *fusedOp) bindInts(in []byte, i int) (rest []byte, next int) {
+	const binaryInt8, binaryInt4 = (8+1)<<1 | 1, (4+1)<<1 | 1
+	params, program, at := o.params, o.fused, 0
+	for ; uint(i) < uint(len(params)) && at+4 < len(in); i++ {
+		if header := in[at]; header == binaryInt8 && params[i] == types.Int8 && at+8 < len(in) {
+			program.SetInt(i, int64(binary.BigEndian.Uint64(in[at+1:at+1+8])))
+			at += 1 + 8
+		} else if header == binaryInt4 && params[i] == types.Int4 {
+			program.SetInt(i, int64(int32(binary.BigEndian.Uint32(in[at+1:at+1+4]))))
+			at += 1 + 4
+		} else {
+			break
+		}
+	}
+	return in[at:], i
 }
 
 func readShortParam(in *reader, t types.Type, slab *types.Slab) (_ types.Value, ok bool) {

@@ -62,6 +62,9 @@ type shop struct {
 	db      *txntest.Database
 	session *Session
 	program []byte
+	// neighbour has the arguments of the calls that are listed before and after the next. If that misleads, the list follows their rows.
+	neighbour []byte
+	misleads  bool
 }
 
 func newShop(t *testing.T) *shop {
@@ -133,7 +136,7 @@ func (s *shop) arguments(call shopCall) []byte {
 func (s *shop) run(t *testing.T, r *routine, arguments []byte) (outcome string, fused bool) {
 	tx := fail.Must(s.db.NewSession().Begin(t.Context(), txn.Options{}))
 	defer tx.Rollback()
-	result := r.Run(clocked{&newestRows{tx: tx}}, 1, arguments, adjudicator.MaxWork)
+	result := r.Run(s.list(r, arguments, clocked{&newestRows{tx: tx}}), 1, arguments, adjudicator.MaxWork)
 	switch {
 	case result != nil && result.Ending == adjudicator.Unprepared:
 		result.Prepare()
@@ -142,6 +145,45 @@ func (s *shop) run(t *testing.T, r *routine, arguments []byte) (outcome string, 
 		return "", false
 	}
 	return fmt.Sprint(result.Answer, result.Writes, result.Hashes, result.Locked, result.Deltas), result.Fused
+}
+
+// listing is an adjudicator.Listing, which counts the rows that are found by it.
+type listing struct {
+	clocked
+	keys.List
+	first, end, found int
+}
+
+func (l *listing) Listed() (_ *keys.List, first, end int) { return &l.List, l.first, l.end }
+
+func (l *listing) FindListed(at int) []byte {
+	l.found++
+	return l.Get(l.Keys[at])
+}
+
+// list makes the waves of a call and its neighbours.
+func (s *shop) list(r *routine, arguments []byte, rows clocked) *listing {
+	l := &listing{clocked: rows, List: keys.List{Room: 64}}
+	r.Keys(s.neighbour, &l.List)
+	l.first = len(l.Keys)
+	r.Keys(arguments, &l.List)
+	l.end = len(l.Keys)
+	r.Keys(s.neighbour, &l.List)
+	for at := 0; at < len(l.Keys); at++ {
+		value, origin := rows.Get(l.Keys[at]), l.Notes[at].Origin
+		if s.misleads {
+			value = rows.Get(l.Keys[0])
+		}
+		switch l.Notes[at].Led = len(l.Keys); {
+		case origin == nil || value == nil:
+		case origin.Owner != nil && len(value) >= keys.HeaderLen:
+			l.Add(value, origin.Owner)
+		case origin.Lead != nil:
+			origin.Lead.Follow(value, &l.List)
+		}
+	}
+	l.Hash()
+	return l
 }
 
 type clocked struct{ *newestRows }
@@ -156,7 +198,7 @@ func TestFusedCallsGiveWhatFlatOnesDo(t *testing.T) {
 		fused, flat, count := s.routine(shortcut.Forced), s.routine(shortcut.Off), 0
 		for range calls {
 			arguments := s.arguments(call)
-			fused.Keys(arguments, &keys.List{Room: 64})
+			s.neighbour, s.misleads = s.arguments(call), s.IntN(3) == 0
 			got, wasFused := s.run(t, fused, arguments)
 			if want, _ := s.run(t, flat, arguments); got != want {
 				t.Fatalf("%s, with %x:\nfused: %s\nflat:  %s", call[0].text, arguments, got, want)
@@ -180,17 +222,13 @@ func TestFusedCallListsTheRowsThatOthersLeadTo(t *testing.T) {
 	s.run(t, r, arguments)
 	s.run(t, r, arguments)
 
-	first, second := &keys.List{Room: 64}, &keys.List{Room: 64}
-	rows := &newestRows{tx: fail.Must(s.db.NewSession().Begin(t.Context(), txn.Options{}))}
-	r.Keys(arguments, first)
-	for i, lead := range first.Leads {
-		if lead != nil {
-			lead.Follow(rows.Get(first.Keys[i]), second)
-		}
+	l := s.list(r, arguments, clocked{&newestRows{tx: fail.Must(s.db.NewSession().Begin(t.Context(), txn.Options{}))}})
+	result := r.Run(l, 1, arguments, adjudicator.MaxWork)
+	if l.end != 2 || len(l.Keys) != 3 || !bytes.Equal(l.Keys[2], result.Writes[0].Key) || !bytes.Equal(l.Keys[1], result.Writes[1].Key) {
+		t.Errorf("the waves have %x and %x, and the call writes %x", l.Keys[:l.end], l.Keys[l.end:], result.Writes)
 	}
-	result := r.Run(clocked{rows}, 1, arguments, adjudicator.MaxWork)
-	if len(first.Keys) != 2 || len(second.Keys) != 1 || !bytes.Equal(second.Keys[0], result.Writes[0].Key) || !bytes.Equal(first.Keys[1], result.Writes[1].Key) {
-		t.Errorf("the waves have %x and %x, and the call writes %x", first.Keys, second.Keys, result.Writes)
+	if l.found != len(l.Keys) {
+		t.Errorf("the run took %d of its %d keys from the list", l.found, len(l.Keys))
 	}
 }
 

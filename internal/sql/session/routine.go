@@ -158,7 +158,7 @@ func (t *routine) Keys(arguments []byte, l *keys.List) {
 		}
 		t.readKeyParams(plan, p.ops[i].args)
 		for k := range plan.Keys {
-			if key := plan.Keys[k].Append(l.Scratch(), t.params); len(key) > 0 {
+			if key := plan.Keys[k].Append(l.Draft()[:0], t.params); len(key) > 0 {
 				l.Add(key, nil)
 			}
 		}

@@ -130,6 +130,19 @@ func AppendIntKey(dst []byte, n int64) []byte {
 	return appendLowBytes(dst, uint64(n), size)
 }
 
+// MaxShortIntKey is the greatest integer that ShortIntKey takes.
+const MaxShortIntKey = 1<<48 - 1
+
+// ShortIntKey is AppendIntKey for one that is not negative. It returns the bytes in a word, from its lowest on.
+func ShortIntKey(n uint64) (word uint64, size int) {
+	size = int(uint(bits.Len64(n)+7) / 8)
+	word = bits.ReverseBytes64(n)>>((56-8*size)&63) | uint64(intZero+maxSmallInt+size)
+	if n <= maxSmallInt {
+		word, size = intZero+n, 0
+	}
+	return word, size + 1
+}
+
 func appendLowBytes(dst []byte, n uint64, size int) []byte {
 	if end := len(dst) + size; cap(dst)-len(dst) >= 8 { // One store, which a hash of the key can read back sooner.
 		return binary.BigEndian.AppendUint64(dst, n<<(64-8*size))[:end]
