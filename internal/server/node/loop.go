@@ -146,6 +146,7 @@ func (l *loop) gather(m mail) bool {
 func (l *loop) rouse() {
 	select {
 	case l.wake <- struct{}{}:
+		makeWayForWoken()
 	default:
 	}
 }
