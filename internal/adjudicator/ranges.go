@@ -36,8 +36,9 @@ func ThreadsFor(cores int) int {
 }
 
 const (
-	// The other threads are woken while the work would take more than sharePercent of one's time.
-	sharePercent = 70
+	// The other threads are woken while the work would take more than sharePercent of one's time. Short of that its batches are
+	// short, so a call seems dearer alone than it need be, and rounds would seem to gain where they only take more processors.
+	sharePercent = 90
 	// Rounds are not worth their cost if they go less than leastGain times as fast as the core last did alone. That is so for one row that all
 	// read and write, and on a machine with no idle core. After poorPeriods of that in a row the threads rest, each time twice as long, up to
 	// longestPause periods. But short rounds, in which the threads wake late, say little of what long ones would gain. Those earn briefPause at most.

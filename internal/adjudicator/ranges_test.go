@@ -54,7 +54,7 @@ func TestThreadsAreWokenOnlyWhileTheyHelp(t *testing.T) {
 	if n := shared(100, sharePercent-1, 3); n > 0 {
 		t.Errorf("a light load was shared for %d periods", n)
 	}
-	if n := shared(100, 100, 2); n != 99 {
+	if n := shared(100, 100, 2); n < 97 { // What one needs alone is measured again now and then.
 		t.Errorf("a heavy load was shared for only %d periods of 100", n)
 	}
 	if n := shared(1, 100, 0.5) + shared(9, 100, 2); n != 10 {
