@@ -243,6 +243,7 @@ func (s *site) start(t testing.TB, ranges int, calls bool) *loopback {
 			stream: transport.NewStream(env, r.epoch, actor.Gateway, d.board.Self, actor.Adjudicator),
 		}
 		l.caller.appClient = s.connect(t, c, recorder)
+		l.caller.session.Sync() // Its statements would otherwise fail with its first transaction.
 		l.packets = func() []any { requests(); recorder.stream.Flush(nil, 0); return env.Take() }
 	}
 	return l
