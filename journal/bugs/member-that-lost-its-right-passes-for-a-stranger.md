@@ -11,7 +11,7 @@ A new owner, a table that took the other's name, a dropped function and `NOSUPER
 **Cause.** [A fellow member is a stranger](member-of-a-group-takes-anothers-name.md) if it may write none of the request's tables. That went by its present rights, and not by those at its commit.
 
 **Fix.** The catalog numbers the changes that take a right to write away, and the fate of such a login has the last number. After a later one it is in doubt. Changes of its own objects do not count, or it could take names again.
-That was the only way in which two copies in no space that meet in 0.3.0 did not. Two logins that share no role each commit a name in 0.3.0 too.
+Two logins that share no role each commit a name in 0.3.0 too.
 
 **Cost.** Before format 12 nothing is numbered, so no fellow member is a stranger, as in 0.3.0. A name in no space takes a byte more, and a schema change a pass over the tables and roles.
 After a `REVOKE` or a `DROP`, the named calls of such logins that are under way go back to their gateways once.

@@ -47,7 +47,7 @@ func NewAsker(c *catalog.Catalog, format wire.Format, purpose Purpose, caller Gi
 	switch j := a.judges[0]; {
 	case len(a.spaces) == 0:
 		a.owners = Owners(c, format, caller)
-	case purpose == ForOutcome && !includes(a.spaces, j.passedOver(caller)):
+	case purpose == ForOutcome && caller.Acting != caller.Login:
 		a.owners = j.recordForLogin(caller, a.spaces)
 	default:
 		a.owners = j.record(caller, a.spaces)

@@ -104,12 +104,23 @@ func (j *Judge) betweenSpaces(o *owner, f txn.Fate) bearing {
 		return doubtful
 	case o.Login == j.Login: // It has said by its roles which space it means each time.
 		return foreign
-	case !o.listed && overlap(j.mayMean(o), j.ever(o.others...)):
+	case f.Committed == 0 && slices.Contains(o.others, o.Login) && j.isBoundForLogin(o):
 		return doubtful
-	case overlap(j.passedOver(j.Giver), slices.Concat(o.spaces, j.reach(o.Giver))):
+	case j.loginMayMean(o):
 		return askable
 	}
 	return foreign
+}
+
+// isBoundForLogin reports whether an owner's false, which was for all of its login, may have meant the giver's request.
+// A list has the login's spaces among its own.
+func (j *Judge) isBoundForLogin(o *owner) bool {
+	return j.actsAs(j.Giver, o.Login) || !o.listed && overlap(j.mayMean(o), j.passedOver(o.Giver))
+}
+
+// loginMayMean reports whether an owner is one for whom the giver's login could ask, had it taken no role.
+func (j *Judge) loginMayMean(o *owner) bool {
+	return overlap(j.passedOver(j.Giver), slices.Concat(o.spaces, j.reach(o.Giver))) || slices.Contains(j.ownLogins, o.Acting) || j.hasActedAs(o, j.Login)
 }
 
 // mayMean returns the spaces in which a request of the giver may have been given, at the time of an owner's fate or since.
@@ -133,7 +144,12 @@ func (j *Judge) sharesASpace(o *owner) bool {
 
 // sharesARole does not count a login under two roles, which is a pool. But a superuser needs no grant, so nothing says that it is one.
 func (j *Judge) sharesARole(o *owner) bool {
-	return j.actsAs(j.Giver, o.Acting) || j.actsAs(o.Giver, j.Acting) || o.Login == j.Login && j.isSuperuser(j.Login)
+	return j.actsAs(j.Giver, o.Acting) || j.hasActedAs(o, j.Acting) || o.Login == j.Login && j.isSuperuser(j.Login)
+}
+
+// hasActedAs is actsAs for an owner that has a space, now or at the time of its fate.
+func (j *Judge) hasActedAs(o *owner, oid uint32) bool {
+	return j.actsAs(o.Giver, oid) || slices.Contains(o.others, oid)
 }
 
 // fromNoSpace is for a giver that has none. Any space may mean its request, so each one's fate stops it.
@@ -141,7 +157,7 @@ func (j *Judge) fromNoSpace(o *owner, f txn.Fate) bearing {
 	switch {
 	case o.Giver == j.Giver:
 		return own
-	case f.Committed != 0 && j.isSuperuser(j.Login) && o.Login != j.Login && !j.isTiedTo(o):
+	case f.Committed != 0 && j.isSuperuser(j.Login) && !j.isTiedTo(o) && !slices.ContainsFunc(j.writers(j.Giver), func(oid uint32) bool { return j.hasActedAs(o, oid) }):
 		return foreign // A superuser is told of every space's commits, and would take this one for its own.
 	}
 	return doubtful
@@ -156,7 +172,7 @@ func (j *Judge) towardsNoSpace(o *owner, could couldSend) bearing {
 	switch ever := j.ever(o.roles()...); {
 	case slices.Equal(entered, j.spaces) && slices.Equal(ever, j.spaces):
 		return own
-	case overlap(j.mayMean(o), ever), j.isDropped(o.Login), j.isDropped(o.Acting), j.isAmong(o):
+	case overlap(j.mayMean(o), ever), j.isDropped(o.Login), j.isDropped(o.Acting), j.isAmong(o), overlap(j.ownLogins, o.others):
 		return doubtful
 	case overlap(j.passedOver(j.Giver), ever):
 		return askable

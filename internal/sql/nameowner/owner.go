@@ -29,8 +29,8 @@ type owner struct {
 	Giver
 	// spaces are in order.
 	spaces []string
-	// others are the groups of a giver that has no space. With a space, they are a login whose other spaces its false binds too.
-	// In an owner that is listed they are all its roles.
+	// others are the groups of a giver that has no space. With a space, they are those of its groups that are logins in none,
+	// and its own login if it is a false for all of that. In an owner that is listed they are all its roles.
 	others []uint32
 	// loginSpaces is as roles.loginSpaces had it, and era is the catalog's NameEra.
 	loginSpaces []string
@@ -80,7 +80,7 @@ func (r roles) record(g Giver, spaces []string) txn.Owners {
 	case r.format >= wire.Format12 && len(spaces) == 0:
 		return r.encode(g, nil, r.groups(g.Acting))
 	case r.format >= wire.Format12:
-		return r.encode(g, spaces, nil)
+		return r.encode(g, spaces, r.loginsInNoSpace(g.Acting))
 	case len(spaces) > 0:
 		return r.listOfSpaces(g, spaces)
 	}
@@ -91,7 +91,7 @@ func (r roles) record(g Giver, spaces []string) txn.Owners {
 // format 12 it names only the login. Before, it lists them, as 0.3.0 does and needs.
 func (r roles) recordForLogin(g Giver, spaces []string) txn.Owners {
 	if r.format >= wire.Format12 {
-		return r.encode(g, spaces, []uint32{g.Login})
+		return r.encode(g, spaces, slices.Concat([]uint32{g.Login}, r.loginsInNoSpace(g.Acting), r.loginsInNoSpace(g.Login)))
 	}
 	return r.listOfSpaces(g, ordered(slices.Concat(spaces, r.passedOver(g))))
 }

@@ -40,6 +40,11 @@ func (r roles) logins(g Giver) []uint32 {
 	return append(r.oidsIf(all, func(role *catalog.Role) bool { return role.Login }), g.Login)
 }
 
+// loginsInNoSpace returns those among a role's groups. To the others it is tied by their spaces.
+func (r roles) loginsInNoSpace(oid uint32) []uint32 {
+	return r.oidsIf(r.memberships(oid), func(role *catalog.Role) bool { return role.Login && role.OID != oid && len(r.present(role.OID)) == 0 })
+}
+
 // writers returns a giver, its login first, and the groups from which it inherits a right to write. Their other members may send copies.
 func (r roles) writers(g Giver) []uint32 {
 	return append([]uint32{g.Login}, r.oidsIf(r.memberships(g.Acting), func(role *catalog.Role) bool {
