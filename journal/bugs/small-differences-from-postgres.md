@@ -37,7 +37,7 @@ These differ silently.
 | --- | --- | --- |
 | [the last write](last-write-is-seen-too-soon.md) before a deferred `STABLE` trigger or an `EXECUTE`, if PL/pgSQL returns it or has a value that is not immutable in a branch not taken, if a function in SQL is `STRICT`, uses an argument twice or writes for a statement that then writes too, or if the query has a `COPY` | is seen | may be hidden |
 | a volatile query in `FROM` under `LATERAL`, an outer join or a correlated lookup | [some generated queries](calls-in-another-order.md) make more or fewer calls, as under `DISTINCT` or with keys that contradict each other | the number follows its plan |
-| `CREATE TABLE AS` of a `CASE` whose condition only a planner knows, such as `b OR true` | the column has no precision or length | it has that of the result that is left |
+| `CREATE TABLE AS` of a `CASE` whose condition a planner folds through more than `AND`, `OR`, `NOT` and comparisons, such as `(b OR true) IS TRUE` | the column has no precision or length | it has that of the result that is left |
 | a plain view of `ARRAY[n]`, or such a result | is described without the precision or length of `n` | with it |
 
 **Cause.** There is no one cause.

@@ -5,7 +5,7 @@
 - **Test:** `TestCornersDifferInSilenceNoMore` and `TestRecursivePathIsNotRoundedByItsTable` in `internal/sql/sqltest`
 - **Found by:** testers of fixes, by comparison with PostgreSQL 15
 
-**How it showed.** `CREATE TABLE AS` or a materialized view of `ARRAY[n]`, `coalesce(n, NULL)` or `CASE WHEN true THEN n ELSE 0 END` gave a column without the precision of `n`. It then stored values that PostgreSQL rounds or refuses.
+**How it showed.** `CREATE TABLE AS` or a materialized view of `ARRAY[n]`, `coalesce(n, NULL)` or `CASE WHEN b OR true THEN n ELSE 0 END` gave a column without the precision of `n`. It then stored values that PostgreSQL rounds or refuses.
 
 **Cause.** An array here has no modifier of its elements', and PostgreSQL takes a table's types from the plan, in which constants have been folded.
 

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater/internal/sql/fail"
@@ -56,9 +57,11 @@ func beforePlanning(columns []Column) []Column {
 	return columns
 }
 
+func isNullConstant(e *expr) bool { return e.kind == constant && e.value.IsNull() }
+
 // coalesceModifier is that of the arguments that PostgreSQL's planner leaves.
 func coalesceModifier(args []*expr) types.Type {
-	left := slices.DeleteFunc(slices.Clone(args), func(e *expr) bool { return e.kind == constant && e.value.IsNull() })
+	left := slices.DeleteFunc(slices.Clone(args), isNullConstant)
 	if last := slices.IndexFunc(left, func(e *expr) bool { return e.kind == constant }); last >= 0 {
 		left = left[:last+1]
 	}
@@ -69,19 +72,47 @@ func coalesceModifier(args []*expr) types.Type {
 func caseModifier(tests, results []*expr) types.Type {
 	var left []*expr
 	for i, test := range tests {
-		if holds, known := constantTruth(test); !known {
+		if truth, known := foldedTruth(test); !known {
 			left = append(left, results[i+1])
-		} else if holds {
+		} else if !truth.IsNull() && truth.Bool() {
 			return sharedModifier(append(left, results[i+1])...)
 		}
 	}
 	return sharedModifier(append(left, results[0])...)
 }
 
-func constantTruth(test *expr) (holds, known bool) {
-	if test.kind == comparison && test.op == "=" && test.args[0].kind == constant && test.args[1].kind == constant {
-		a, b := test.args[0].value, test.args[1].value
-		return !a.IsNull() && !b.IsNull() && types.Compare(a, b) == 0, true
+// foldedTruth returns what PostgreSQL's planner makes of a condition, if that is a constant. It may be NULL.
+func foldedTruth(test *expr) (truth types.Value, known bool) {
+	switch operation := test.form.operation; {
+	case test.kind == constant:
+		return test.value, true
+	case test.kind == comparison && slices.ContainsFunc(test.args, isNullConstant):
+		return types.Null, true
+	case test.kind == comparison && allConstant(test.args):
+		return types.NewBool(verdicts[test.op][1+cmp.Compare(types.Compare(test.args[0].value, test.args[1].value), 0)]), true
+	case (operation == testsNull || operation == testsNotNull) && allConstant(test.args):
+		return types.NewBool(test.args[0].value.IsNull() == (operation == testsNull)), true
+	case operation == isAnd, operation == isOr:
+		return foldedJunction(test.args, operation == isOr)
+	case operation == isNot:
+		if truth, known = foldedTruth(test.args[0]); known && !truth.IsNull() {
+			truth = types.NewBool(!truth.Bool())
+		}
 	}
-	return test.kind == constant && test.value.Bool(), test.kind == constant
+	return truth, known
+}
+
+func foldedJunction(args []*expr, decisive bool) (truth types.Value, known bool) {
+	truth, known = types.NewBool(!decisive), true
+	for _, arg := range args {
+		switch v, folds := foldedTruth(arg); {
+		case !folds:
+			known = false
+		case v.IsNull():
+			truth = v
+		case v.Bool() == decisive:
+			return v, true
+		}
+	}
+	return truth, known
 }

@@ -87,7 +87,7 @@ var differences = []difference{
 
 	callsFor("distinct groups", "SELECT u FROM (SELECT DISTINCT count(*) n, noted(k) u FROM t GROUP BY k) s WHERE n > 5", "∅"),
 	callsFor("keys that contradict", "SELECT u FROM t o, LATERAL (SELECT id + 1 n, u FROM v WHERE id = o.k) y WHERE n = o.k", "∅"),
-	{"modifier behind a folded condition", storing("CASE WHEN n > 0 OR true THEN n ELSE 0 END", "1.26"), "| 1.3 |"},
+	{"modifier behind a folded condition", storing("CASE WHEN (n > 0 OR true) IS TRUE THEN n ELSE 0 END", "1.26"), "| 1.3 |"},
 	{"write that PL/pgSQL returns", afterWriters("CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN bump(); END'", "EXECUTE adds(f())"), "UPDATE 0"},
 
 	{"check after SET DEFAULT", lastOf("CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1)",
