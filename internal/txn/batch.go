@@ -41,14 +41,23 @@ type Call struct {
 	Done             func()
 }
 
+// CallStep is one of the two times at which a batch's goroutine attends to a call.
+type CallStep uint8
+
+// The steps.
+const (
+	Starting CallStep = iota
+	Ending
+)
+
 // Caller is the part of a Session that makes calls. None of its methods waits.
 type Caller interface {
 	// Template returns that of the last Run, if the node keeps one.
 	Template() *Template
 	// NoteRead follows a ReadOnly transaction that was Simple. It returns the Template for others like it, or nil if those are no calls.
 	NoteRead(template, answer []byte) *Template
-	// PrefetchCall asks the processor for the memory that a call is about to need.
-	PrefetchCall()
+	// PrefetchCall asks the processor for the memory that a step of a call is about to need.
+	PrefetchCall(CallStep)
 	// StartCall begins a transaction, if it is to be a call. One of a Template from NoteRead is resumed by Begin.
 	// If it has started, Call.Done follows. Otherwise it has left no trace, and is for an ordinary Run.
 	StartCall(Batch, *Call) (started bool)
@@ -119,6 +128,9 @@ func (b *batch) Submit() {
 
 func (g *Gateway) submitStarted(m *startedCalls) {
 	for _, call := range m.calls {
+		call.prefetch()
+	}
+	for _, call := range m.calls {
 		g.submit(call)
 	}
 	clear(m.calls)
@@ -165,9 +177,15 @@ func (c *batchedCall) Unpark() {
 func (s *session) Template() *Template { return s.template }
 
 // PrefetchCall implements Caller.
-func (s *session) PrefetchCall() {
-	prefetch.Whole(&s.calling)
-	s.submitRoom.prefetch()
+func (s *session) PrefetchCall(step CallStep) {
+	prefetch.Unread(s)
+	call := &s.submitRoom
+	if step == Starting {
+		prefetch.FieldsToWrite(&s.idleSince, &call.ClockRead)
+		return
+	}
+	prefetch.FieldsToWrite(&s.last, &s.arrived)
+	prefetch.FieldsToWrite(&call.lockedCommit, &call.ClockRead)
 }
 
 // becomeCaller reports whether the session's transactions may be calls of a batch, until it runs another.

@@ -176,7 +176,7 @@ func (g *Gateway) newSession() *session {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.lastSession++
-	s := &session{calling: calling{g: g, id: g.lastSession, arrived: g.env.Now()}, parker: g.newParker()}
+	s := &session{calling: calling{g: g, arrived: g.env.Now()}, id: g.lastSession, parker: g.newParker()}
 	s.programBuffer = s.programRoom[:0]
 	s.noteRole()
 	g.sessions[s.id] = s

@@ -18,6 +18,7 @@ type session struct {
 	calling
 	// submitRoom is where submitting lies. A call needs only its start.
 	submitRoom submitCall
+	id         uint64
 	parker     Parker
 	// pin is the open snapshot, or 0, and checkPin the newer one that a long check reads. The core reads them.
 	pin, checkPin atomic.Int64
@@ -61,17 +62,19 @@ type session struct {
 	toAttempt *Template
 }
 
-// calling is all of a session that a call of a batch touches. It is in one piece, since each line of it is a cache miss.
+// calling is all of a session that a call of a batch touches. It is in one piece, since each line of it is a cache miss,
+// and in the order that PrefetchCall relies on.
 type calling struct {
+	last Summary
+	admitted
 	batched batchedCall
 	g       *Gateway
-	id      uint64
-	// arrived is when the statement began.
-	arrived time.Duration
 	// template is that of the last one-message transaction, or nil.
 	template *Template
 	// submitting is used again for each request.
 	submitting *submitCall
+	// arrived is when the statement began.
+	arrived time.Duration
 	// programBuffer is for wrapped, and for a call's arguments.
 	programBuffer []byte
 	// programRoom is where that lies until it outgrows it. A page of its own would cost each call two more walks of the page tables.
@@ -80,8 +83,6 @@ type calling struct {
 	// line for rows, and submitting has nothing but a call's fields.
 	onlyCalled bool
 	entrant    entrant
-	admitted
-	last Summary
 }
 
 // SetContext implements Open.

@@ -3,7 +3,6 @@ package txn
 import (
 	"slices"
 	"time"
-	"unsafe"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
@@ -98,7 +97,7 @@ type record struct {
 // prefetch asks for what a call needs of it.
 func (call *submitCall) prefetch() {
 	if call != nil {
-		prefetch.First(call, unsafe.Offsetof(call.Request)+unsafe.Offsetof(call.Request.ClockRead))
+		prefetch.FieldsToWrite(call, &call.ClockRead)
 	}
 }
 

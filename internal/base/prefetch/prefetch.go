@@ -6,6 +6,8 @@ package prefetch
 
 import "unsafe"
 
+const lineBytes = 64
+
 // Line asks for the cache line in which a value begins.
 func Line[T any](value *T) { line((*byte)(unsafe.Pointer(value))) }
 
@@ -33,7 +35,6 @@ func Slice[T any](s []T) {
 
 // First asks for the lines of a value's first bytes, of which there must be some.
 func First[T any](value *T, bytes uintptr) {
-	const lineBytes = 64
 	for at := uintptr(0); at < bytes; at += lineBytes {
 		line((*byte)(unsafe.Add(unsafe.Pointer(value), at)))
 	}
@@ -45,6 +46,20 @@ func ToWrite[T any](s []T) {
 	if len(s) > 0 {
 		linesToWrite((*byte)(unsafe.Pointer(&s[0])), uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
+}
+
+// Unread comes before the address of a field is taken, in order to ask for it. Go would test the struct's pointer by reading through
+// it, and so wait for the very memory that is to be asked for. After this comparison it has no need to.
+func Unread[T any](value *T) {
+	if value == nil {
+		panic("there is no memory to ask for")
+	}
+}
+
+// FieldsToWrite is ToWrite for the part of a struct that begins with one of its fields and ends before another.
+func FieldsToWrite[A, B any](first *A, end *B) {
+	from := uintptr(unsafe.Pointer(first))
+	linesToWrite((*byte)(unsafe.Pointer(first)), uintptr(unsafe.Pointer(end))-from+from%lineBytes)
 }
 
 // Ahead is for memory that is filled in order, some dozens of bytes at a time, between other work. It asks for the lines a little

@@ -129,7 +129,7 @@ func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 			l.arguments.Add(st.params(), nil)
 		}
 	}
-	if !s.StartCall(l.batch, &r.Shortcut, &l.arguments) {
+	if !s.StartCall(l.batch, &r.Shortcut, &l.arguments, d.engine.Now()) {
 		return false
 	}
 	l.started++
@@ -146,7 +146,7 @@ func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 	if s.FinishRefusal(repeatFixed) {
 		return true
 	}
-	if !s.FinishCall(repeatFixed) {
+	if !s.FinishCall(d.engine.Now(), repeatFixed) {
 		l.reach(resumedCall)
 		return false
 	}

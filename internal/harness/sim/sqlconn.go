@@ -88,6 +88,7 @@ func (r result) value() string {
 
 // driver speaks to a session as pgwire does, and is its session.Output.
 type driver struct {
+	engine  *session.Engine
 	session *session.Session
 	// names has the statements that are prepared, by their text.
 	names map[string][]byte
@@ -101,7 +102,7 @@ type driver struct {
 }
 
 func newDriver(e *session.Engine, db txn.Database) *driver {
-	d := &driver{names: map[string][]byte{}, status: 'I'}
+	d := &driver{engine: e, names: map[string][]byte{}, status: 'I'}
 	login := session.Login{User: catalog.Founder, Database: sqlengine.DefaultScope.Database, Trusted: true, Superuser: true}
 	var err error
 	if d.session, err = e.NewSession(session.Options{Database: db, Output: d, Login: login}); err != nil {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"tidewater/internal/sql/session"
 	"tidewater/internal/transport/nowait"
 	"tidewater/internal/txn"
 )
@@ -32,8 +33,9 @@ type loop struct {
 	// coming are those of them that are to be served next, and whose memory is being fetched.
 	coming warming
 	matcher
-	// now is the time since the server started, as of the present step of a group.
-	now time.Duration
+	// now is the time since the server started, as of the present step of a group. moment is the same for sessions.
+	now    time.Duration
+	moment session.Moment
 	// in and out stand in for each connection's buffers, which are not in the processor's cache. outLeft is what a group's replies have left of out.
 	in      [maxLoopBytes]byte
 	out     [2 * largeBuffer]byte
@@ -94,7 +96,7 @@ func (l *loop) run() {
 		l.takeInputs()
 		l.batch.Submit()
 		pending := l.batch.Deliver()
-		l.visit((*loop).answer)
+		l.visit(txn.Ending, (*loop).answer)
 		l.batch.Submit() // Rows have led to requests, and an answer may have had one waiting behind it.
 		switch {
 		case more:

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/prefetch"
-	"tidewater/internal/sql/session"
 	"tidewater/internal/transport/nowait"
+	"tidewater/internal/txn"
 )
 
 // A read or a write of a socket runs so much of the kernel that it leaves none of our code in the processor's nearest cache, or in its
@@ -21,19 +21,19 @@ const groupSize = 16
 // takeInputs serves the lent connections that have input. If the loop has one already, its input waits for the answer.
 func (l *loop) takeInputs() {
 	for _, c := range l.due {
-		prefetch.Line(&c.loan.holder)
+		prefetch.Line(c)
 	}
 	l.due = slices.DeleteFunc(l.due, func(c *conn) bool { return !c.loan.pass(nobody, theLoop) })
-	l.visit((*loop).serveNext)
+	l.visit(txn.Starting, (*loop).serveNext)
 }
 
 // visit attends to the connections that are due, a group at a time.
-func (l *loop) visit(attend func(*loop, []*conn)) {
+func (l *loop) visit(step txn.CallStep, attend func(*loop, []*conn)) {
 	rest := l.due
-	for l.coming = warmingOf(rest); len(rest) > 0; {
+	for l.coming = warmingOf(rest, step); len(rest) > 0; {
 		group := l.coming.finish()
 		rest = rest[len(group):]
-		l.coming = warmingOf(rest)
+		l.coming = warmingOf(rest, step)
 		attend(l, group)
 	}
 	clear(l.due)
@@ -43,12 +43,15 @@ func (l *loop) visit(attend func(*loop, []*conn)) {
 // serveNext starts the call of each connection's next request, or lets go of the connection.
 func (l *loop) serveNext(group []*conn) {
 	l.now = time.Since(l.server.started)
-	l.each(l.each(group, (*loop).read), (*loop).start)
+	if group = l.each(group, (*loop).read); len(group) > 0 {
+		l.moment = l.server.opts.Engine.Now()
+		l.each(group, (*loop).start)
+	}
 }
 
 // answer is for connections whose calls' fates have come.
 func (l *loop) answer(group []*conn) {
-	l.outLeft = l.out[:0]
+	l.outLeft, l.moment = l.out[:0], l.server.opts.Engine.Now()
 	group = l.each(l.each(group, (*loop).reply), (*loop).write)
 	l.now = time.Since(l.server.started)
 	l.serveNext(l.each(group, (*loop).finish))
@@ -100,7 +103,7 @@ func (l *loop) read(c *conn) bool {
 
 func (l *loop) start(c *conn) bool {
 	r, size := l.match(c.loan.routes, c.in[c.taken:])
-	if r == nil || !c.session.StartCall(l.batch, &r.Shortcut, &l.arguments) {
+	if r == nil || !c.session.StartCall(l.batch, &r.Shortcut, &l.arguments, l.moment) {
 		c.loan.misses++
 		c.loan.giveBack(theLoop)
 		return false
@@ -117,7 +120,7 @@ func (l *loop) reply(c *conn) (answered bool) {
 	c.out = l.outLeft
 	beforeResult := func() { c.out, replies = append(c.out, replies[0]...), replies[1:] }
 	switch answered = true; {
-	case c.session.FinishCall(beforeResult):
+	case c.session.FinishCall(l.moment, beforeResult):
 		c.out = append(c.out, replies[0]...)
 	case c.session.FinishRefusal(beforeResult):
 		c.out = appendReady(c.out, 'I')
@@ -149,18 +152,24 @@ func (l *loop) finish(c *conn) bool {
 // So it asks for one part of every connection, and then for the next.
 type warming struct {
 	group []*conn
+	call  txn.CallStep
 	// done counts parts of connections.
 	done int
 }
 
-const connParts = 1 + session.CallStages
+const connParts = 3
 
-func warmingOf(conns []*conn) warming { return warming{group: conns[:min(len(conns), groupSize)]} }
+// usualRequest is how many bytes of a connection's buffer are asked for.
+const usualRequest = 64
+
+func warmingOf(conns []*conn, step txn.CallStep) warming {
+	return warming{group: conns[:min(len(conns), groupSize)], call: step}
+}
 
 // step does one connection's share of the work.
 func (w *warming) step() {
 	for end := min(w.done+connParts, connParts*len(w.group)); w.done < end; w.done++ {
-		w.group[w.done%len(w.group)].prefetch(w.done / len(w.group))
+		w.group[w.done%len(w.group)].prefetch(w.done/len(w.group), w.call)
 	}
 }
 
@@ -172,19 +181,20 @@ func (w *warming) finish() []*conn {
 	return w.group
 }
 
-func (c *conn) prefetch(part int) {
-	switch part {
+func (c *conn) prefetch(part int, step txn.CallStep) {
+	switch prefetch.Unread(c); part {
 	case 0:
-		prefetch.Whole(&c.served)
-		return
+		prefetch.FieldsToWrite(&c.loan, &c.recording.replies)
+		if step == txn.Starting {
+			prefetch.FieldsToWrite(&c.inRoom, &c.inRoom[usualRequest])
+		}
 	case 1:
 		c.loan.socket.Prefetch()
-		prefetch.Slice(c.in)
-		prefetch.Slice(c.loan.routes)
+		c.session.PrefetchCall(step)
 	case 2:
 		if stream, is := c.stream.(*tls.Conn); is {
 			prefetch.Whole(stream)
 		}
+		c.session.PrefetchTransaction(step)
 	}
-	c.session.PrefetchCall(part - 1)
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 	"unique"
-	"unsafe"
 
 	"tidewater/internal/adjudicator/reservation"
 	"tidewater/internal/base/cluster"
@@ -132,7 +131,7 @@ type Connection struct {
 	state   State
 	query   string
 	queryID int64
-	// These are readings of now, or 0.
+	// These are readings of Now, or 0.
 	transactionBegan, queryBegan, stateChanged time.Duration
 
 	ledger
@@ -149,11 +148,14 @@ type Connection struct {
 }
 
 // Prefetch asks the processor for what a usual request touches.
-func (c *Connection) Prefetch() { prefetch.First(c, unsafe.Offsetof(c.monitor)) }
+func (c *Connection) Prefetch() {
+	prefetch.Unread(c)
+	prefetch.FieldsToWrite(c, &c.monitor)
+}
 
 // Connect lists a new Connection until its Close. signal may be called on any goroutine, and must not block.
 func (m *Monitor) Connect(c *Connection, client Client, signal func(Signal)) {
-	c.monitor, c.client, c.signal, c.connected = m, client, signal, now()
+	c.monitor, c.client, c.signal, c.connected = m, client, signal, Now()
 	c.stateChanged, c.calls = c.connected, c.room[:0]
 	c.owner = unique.Make(owner{client.User, client.UserOID, client.Database})
 	m.mu.Lock()
@@ -242,7 +244,7 @@ func (m *Monitor) describeConnections(id uint32) (list []Activity) {
 func (c *Connection) describe() Activity {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	at := now()
+	at := Now()
 	age := func(began time.Duration) time.Duration {
 		if began == 0 {
 			return 0

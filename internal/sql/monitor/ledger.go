@@ -81,7 +81,7 @@ const (
 
 // Begin notes a call. Each is ended by Answer, or by a Fail that ends all.
 func (c *Connection) Begin(started Call) {
-	at := now()
+	at := Now()
 	if c.answered == len(c.calls) && c.answered >= maxAnswered {
 		c.settle(at)
 	}
@@ -102,8 +102,8 @@ func (c *Connection) Begin(started Call) {
 
 // Announce begins a request that is sent off whole, and shows a Form that has been run before. Its calls
 // follow when its answer has come, by Add or by Begin.
-func (c *Connection) Announce(form *Form) {
-	c.since, c.announced = now(), true
+func (c *Connection) Announce(form *Form, at time.Duration) {
+	c.since, c.announced = at, true
 	c.wait.Store(uint32(CommitWait))
 	c.show(form.shown(), form.id, c.since)
 }
@@ -118,11 +118,11 @@ func (c *Connection) Add(form *Form, waits bool) {
 }
 
 // Finish ends a request whose calls came by Add, and have all succeeded.
-func (c *Connection) Finish(reruns int) {
+func (c *Connection) Finish(reruns int, at time.Duration) {
 	c.answered = 0
 	c.Rerun(reruns)
 	c.answered = len(c.calls)
-	c.Ready(Idle)
+	c.ready(Idle, at)
 }
 
 // Latest returns the number of the last call that has begun.
@@ -137,14 +137,14 @@ type Execution struct {
 
 // Execute begins an Execution, which Executed ends.
 func (c *Connection) Execute(number CallNumber) Execution {
-	return Execution{number, now(), c.Await(NoWait)}
+	return Execution{number, Now(), c.Await(NoWait)}
 }
 
 // Executed ignores a call that has been settled, as those of a replay are.
 func (c *Connection) Executed(x Execution) {
 	c.Await(x.before)
 	if i := x.call - c.settled - 1; i < CallNumber(len(c.calls)) {
-		c.calls[i].executing += now() - x.began
+		c.calls[i].executing += Now() - x.began
 	}
 }
 
@@ -196,19 +196,20 @@ func (c *Connection) noteTransaction() {
 func (c *Connection) Pause() {
 	if c.answered == len(c.calls) {
 		c.noteTransaction()
-		c.settle(now())
+		c.settle(Now())
 		c.Await(ClientWait)
 	}
 }
 
 // Ready ends a request.
-func (c *Connection) Ready(state State) {
+func (c *Connection) Ready(state State) { c.ready(state, Now()) }
+
+func (c *Connection) ready(state State, at time.Duration) {
 	if state == IdleInTransaction {
 		c.noteTransaction()
 	} else {
 		c.transaction = nil
 	}
-	at := now()
 	c.settle(at)
 	c.rest(state, at)
 }

@@ -35,7 +35,7 @@ func (l *Claim) Fields(c *wire.Codec) {
 func (c *Connection) Want(claim advisory.Claim) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.wanted, c.wantedAt = claim, now()
+	c.wanted, c.wantedAt = claim, Now()
 }
 
 // EndWant ends that wait.

@@ -73,8 +73,8 @@ func (r *Reader) Forget() {
 
 // Connections is Monitor.Connections.
 func (r *Reader) Connections() (_ *Connections, err error) {
-	if r.connections == nil || now()-r.answered > pictureLife {
-		defer func() { r.answered = now() }()
+	if r.connections == nil || Now()-r.answered > pictureLife {
+		defer func() { r.answered = Now() }()
 		if r.connections, err = r.monitor.Connections(r.ctx); err == nil {
 			r.miss(r.connections.Missing...)
 		}

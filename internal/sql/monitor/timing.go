@@ -27,4 +27,5 @@ const (
 // origin makes readings of the monotonic clock into durations, which cost half as much as a time.Now.
 var origin = time.Now()
 
-func now() time.Duration { return time.Since(origin) }
+// Now returns the time by which connections are followed.
+func Now() time.Duration { return time.Since(origin) }

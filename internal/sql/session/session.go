@@ -92,10 +92,19 @@ type Options struct {
 
 // Session serves one client. Only Cancel and Abandon may be called from a second goroutine.
 type Session struct {
-	engine     *Engine
-	db         txn.Database
-	txn        txn.Session
-	out        Output
+	// A shortcut touches only the end of loan, the start of monitored, and what lies between. Each line of that is a cache miss.
+	loan   loan
+	engine *Engine
+	db     txn.Database
+	txn    txn.Session
+	out    Output
+	// last leaves out the snapshots that only served to describe a statement.
+	last txn.Summary
+	// committing says that the request has tried to commit. See TakeCommitting.
+	committing bool
+	tag        [32]byte
+	monitored  monitored
+
 	neighbours engine.Backends
 	// received is when the latest Query or Execute came, or 0 if that began its transaction.
 	received int64
@@ -125,8 +134,6 @@ type Session struct {
 	acted exec.Actor
 	// deallocated has the hashOfText of the statements that SQL has lately dropped, by that of their names.
 	deallocated map[uint64]uint64
-	// last leaves out the snapshots that only served to describe a statement.
-	last txn.Summary
 	// counts says that the present transaction is more than a SET or a SHOW, and summed that last is its own.
 	counts, summed bool
 
@@ -154,13 +161,11 @@ type Session struct {
 	unnamed       *portal
 
 	trail trail
-	loan  loan
 
 	// walsender is nil but for a replication connection, and slotSnapshot but in a transaction that has one.
 	walsender    *walsender
 	slotSnapshot *slotSnapshot
 
-	monitored monitored
 	// procedure is nil unless the running statement has come to a COMMIT or a ROLLBACK.
 	procedure *procedure
 	// cluster is nil unless the request has looked at other connections, which it signals as sender.
@@ -197,8 +202,6 @@ type Session struct {
 
 	// busy is set from the first message of a request to its Ready.
 	busy bool
-	// committing says that the request has tried to commit. See TakeCommitting.
-	committing bool
 	// loginChecked says that the request has called checkLogin.
 	loginChecked bool
 	// skipping is set from an error to the end of the request.
@@ -246,7 +249,6 @@ type Session struct {
 	scratch, encoded, preamble, answer []byte
 	// settingsRead names the settings that the transaction has read, for its preamble.
 	settingsRead []string
-	tag          [32]byte
 
 	// ctx is replaced only after it has been cancelled, so that a request needs none of its own.
 	ctx       context.Context

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 	"time"
-	"unsafe"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -68,7 +67,6 @@ type trail struct {
 
 // loan is what the session keeps for its shortcuts.
 type loan struct {
-	lent
 	// version changes whenever they lapse, which is with the named statements and with settings.
 	version  uint64
 	settings *settings
@@ -77,6 +75,7 @@ type loan struct {
 	basisOf *settings
 	// taken is the shortcut of the call that is to be resumed.
 	taken Shortcut
+	lent
 }
 
 // lent is the part of that which each call touches. It has copies of some settings, which are not in the processor's cache.
@@ -262,40 +261,41 @@ func (a *Arguments) Add(params []Param, results Formats) {
 	a.encoded = closeSized(appendArguments(append(a.encoded, 0), params, results), start, 0)
 }
 
-// CallStages counts those of PrefetchCall.
-const CallStages = 2
-
-// PrefetchCall asks the processor for the memory that StartCall or FinishCall is about to need. Each stage follows what the last has brought.
-func (s *Session) PrefetchCall(stage int) {
-	if stage > 0 {
-		s.txn.PrefetchCall()
-		return
+// PrefetchCall asks the processor for the session's own memory that a step of a call is about to need.
+func (s *Session) PrefetchCall(step txn.CallStep) {
+	if prefetch.Unread(s); step == txn.Starting {
+		prefetch.FieldsToWrite(&s.loan.call, &s.out)
+	} else {
+		prefetch.FieldsToWrite(&s.loan.shortcut, &s.monitored.Connection)
 	}
-	prefetch.First(s, unsafe.Offsetof(s.neighbours))
-	prefetch.Whole(&s.loan.lent)
-	prefetch.Whole(&s.monitored.output)
 	s.monitored.Prefetch()
-	prefetch.Whole(&s.last)
-	prefetch.Line(&s.committing)
-	prefetch.Line(&s.tag)
 }
+
+// PrefetchTransaction asks for the rest, to which that leads.
+func (s *Session) PrefetchTransaction(step txn.CallStep) { s.txn.PrefetchCall(step) }
+
+// A Moment has readings of the clocks, which the calls of a few sessions may share.
+type Moment struct{ engine, monitor time.Duration }
+
+// Now returns the present Moment.
+func (e *Engine) Now() Moment { return Moment{sched.Since(e.env, e.started), monitor.Now()} }
 
 // StartCall takes a shortcut. If it reports false, the session must be reclaimed and given the request.
 // The shortcut must not change before Reclaim.
-func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
+func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments, at Moment) bool {
 	appendTime(a.encoded[:0], s.db.TimeOfDay())
 	if sc.seeded {
 		drawSeed((*[seedBytes]byte)(a.encoded[timeBytes:]), s.engine.env)
 	}
 	l := &s.loan
-	l.shortcut, l.began = sc, sched.Since(s.engine.env, s.engine.started)
+	l.shortcut, l.began = sc, at.engine
 	l.call.Template, l.call.Arguments, l.call.Digest = sc.template, a.encoded, 0
 	if !sc.onlyReads {
 		l.call.Digest = sc.digest ^ digestOfArguments(a.encoded)
 	}
 	started := s.txn.StartCall(in, &l.call)
 	if l.resumes = started; l.resumes {
-		s.monitored.Announce(sc.executes[bits.TrailingZeros64(sc.runs)].form)
+		s.monitored.Announce(sc.executes[bits.TrailingZeros64(sc.runs)].form, at.monitor)
 		if sc.onlyReads {
 			s.monitored.Await(monitor.SnapshotWait)
 		}
@@ -305,7 +305,7 @@ func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
 
 // FinishCall follows the done of a call. It gives the Output each result, after a call of beforeResult, and leaves the other replies to
 // its caller. If it reports false it has done nothing, and the session must be reclaimed and given the request.
-func (s *Session) FinishCall(beforeResult func()) bool {
+func (s *Session) FinishCall(at Moment, beforeResult func()) bool {
 	answer, ok := s.txn.CallAnswer()
 	if !ok || !isPlainAnswer(answer) {
 		return false
@@ -331,7 +331,7 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 	}
 	s.txn.EndCall()
 	s.last, l.resumes = s.txn.Last(), false
-	s.monitored.Finish(max(s.last.Attempts-1, 0))
+	s.monitored.Finish(max(s.last.Attempts-1, 0), at.monitor)
 	if l.shortcut.unnamed != nil {
 		l.unnamed = l.shortcut.unnamed
 	}

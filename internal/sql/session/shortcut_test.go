@@ -68,7 +68,7 @@ func (c *shortcutTaker) call(sc *Shortcut) {
 	for range sc.executes {
 		a.Add(nil, nil)
 	}
-	if !c.Lend(func() {}) || !c.StartCall(batch, sc, &a) {
+	if !c.Lend(func() {}) || !c.StartCall(batch, sc, &a, c.engine.Now()) {
 		c.t.Fatal("the call was not started")
 	}
 	batch.Submit()

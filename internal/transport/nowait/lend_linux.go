@@ -63,7 +63,9 @@ func (s *Set) Poll() (more bool) {
 	}
 	s.poller.mu.Lock()
 	for i := range events {
-		prefetch.Whole(s.poller.sockets[events[i].Fd])
+		if socket := s.poller.sockets[events[i].Fd]; socket != nil {
+			socket.Prefetch()
+		}
 	}
 	for i := range events {
 		if s.sockets[i] = s.poller.socketOf(&events[i]); s.sockets[i] != nil && s.sockets[i].lent() {
@@ -103,7 +105,10 @@ func (s *socket) Reclaim() {
 }
 
 // Prefetch implements Lendable.
-func (s *socket) Prefetch() { prefetch.Whole(s) }
+func (s *socket) Prefetch() {
+	prefetch.Unread(s)
+	prefetch.FieldsToWrite(s, &s.out.deadline)
+}
 
 // Readable implements Lendable.
 func (s *socket) Readable() bool { return s.in.ready.Load() }

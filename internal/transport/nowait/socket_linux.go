@@ -28,16 +28,17 @@ var origin = time.Now()
 // net.Conn's Read always tries the socket before it waits, and between requests that try always
 // fails. This one forgets no event, so once a read has come up short it can wait without looking.
 type socket struct {
-	poller        *Poller
-	id            id
-	fd            int
-	local, remote net.Addr
-	in, out       direction
-	hungUp        atomic.Bool
+	id     id
+	fd     int
+	hungUp atomic.Bool
 	// onInput is set before isLent first is, and never changes.
 	isLent  atomic.Bool
 	onInput func()
 	backlog atomic.Pointer[[]byte]
+	// A lent socket needs nothing that follows out.ready.
+	in, out       direction
+	poller        *Poller
+	local, remote net.Addr
 
 	// These belong to the reader. set is the epoll set that has it, and readAt when it last got input.
 	set    int

@@ -89,7 +89,7 @@ func (b *batch) Deliver() int {
 
 func (s *session) Template() *txn.Template { return s.template }
 
-func (*session) PrefetchCall()                      {}
+func (*session) PrefetchCall(txn.CallStep)          {}
 func (*session) NoteRead(_, _ []byte) *txn.Template { return nil }
 
 func (s *session) StartCall(in txn.Batch, c *txn.Call) bool {
