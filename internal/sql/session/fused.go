@@ -92,9 +92,11 @@ func (t *routine) fuse() {
 		o, made := &p.ops[i], fusedOp{flatOp: flat}
 		if flat.program != nil {
 			made.fused, made.params = flat.program.Fused(), plainParams(flat.program.Plan)
-			asUsual := o.command == "" && o.limit == 0
-			made.plainRows = asUsual && !slices.ContainsFunc(flat.program.Columns, func(c engine.Column) bool { return !isPlainType(c.Type) })
+			made.plainRows = o.command == "" && !slices.ContainsFunc(flat.program.Columns, func(c engine.Column) bool { return !isPlainType(c.Type) })
 			made.columns, made.tags = flat.program.Columns, [2][]byte{appendTag(nil, flat.program.Tag(0)), appendTag(nil, flat.program.Tag(1))}
+			if o.limit == 1 {
+				made.tags[1] = appendRecord(nil, recordSuspended, "")
+			}
 		}
 		if o.shown != nil || flat.program != nil && made.fused == nil {
 			return

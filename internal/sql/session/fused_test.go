@@ -62,6 +62,8 @@ type shop struct {
 	db      *txntest.Database
 	session *Session
 	program []byte
+	// limit is that of each Execute.
+	limit int
 	// neighbour has the arguments of the calls that are listed before and after the next. If that misleads, the list follows their rows.
 	neighbour []byte
 	misleads  bool
@@ -97,7 +99,7 @@ func (s *shop) send(call shopCall) {
 		}
 		s.session.Parse(nil, []byte(statement.text), oids)
 		s.session.Bind(nil, nil, slices.Repeat([]Param{{Data: []byte("1")}}, len(oids)), nil)
-		s.session.Execute(nil, 0)
+		s.session.Execute(nil, s.limit)
 	}
 	s.session.Sync()
 }
@@ -192,8 +194,9 @@ func (clocked) Clock(began int64) int64 { return began }
 
 func TestFusedCallsGiveWhatFlatOnesDo(t *testing.T) {
 	const calls = 400
-	for _, call := range shopCalls {
+	for i, call := range slices.Repeat(shopCalls, 3) {
 		s := newShop(t)
+		s.limit = i / len(shopCalls)
 		s.send(call)
 		fused, flat, count := s.routine(shortcut.Forced), s.routine(shortcut.Off), 0
 		for range calls {
