@@ -104,6 +104,8 @@ Start with the first three.
 | [misses](misses.md) | What does a row cost that the adjudicator lacks, and how does an empty table get warm at any age? |
 | [merges](merges.md) | When does a store merge its runs, and how often is a row written again? |
 | [background-work](background-work.md) | How fast may merges, copies, replays, scans and comparing go? |
+| [cost-of-the-stores](cost-of-the-stores.md) | What every node pays for a commit after the log |
+| [reads](reads.md) | Simple reads as calls, with no answer in the log |
 | [short-hand-off](short-hand-off.md) | Which steps of a hand-off do the links not explain, and how were those taken out? |
 | [reports](reports.md) | How does a report use all of a site's nodes, and statistics, and leave fares alone? |
 | [report-sql](report-sql.md) | How do grouping sets, percentiles, frames and materialized views reuse what is there? |

@@ -7,7 +7,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
-| wrong answer | [A role that changes its name space before format 12 leaves no doubt behind](move-before-format-12-is-not-noted.md) |
 | wrong answer | [An upgrade misses a change of meaning that only the writers' session shows](upgrade-cannot-see-the-writers-session.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
@@ -304,8 +303,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
 | wrong answer | [A deferred `MATCH FULL` key refused a partly NULL row at once](match-full-is-not-deferred.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
+| wrong answer | [Two members of a group each committed one name, after the first had lost its right to the table](member-that-lost-its-right-passes-for-a-stranger.md) |
+| wrong answer | [Callers that were tied by a login which others are members of no longer met](members-of-a-login-stop-meeting.md) |
 | wrong answer | [Four mends of subqueries and sets broke queries that 0.1.0 answered](mends-of-subqueries-went-too-far.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
+| wrong answer | [A role that changed its name space before format 12 left no doubt behind](move-before-format-12-is-not-noted.md) |
 | wrong answer | [`tidewater.outcome` said `false` of a name that committed before the asker did](moved-snapshot-passes-a-name-by.md) |
 | wrong answer | [A lock on a row that nobody wrote did not order ids and times](mutex-row-does-not-order-draws.md) |
 | wrong answer | [One node with a shorter name_age let a name commit twice](name-age-differs.md) |
@@ -327,6 +329,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`nullif` of a date gave a timestamp, and `AT TIME ZONE 'MET'` was an hour off in summer](nullif-widens-a-date.md) |
 | wrong answer | [`$2` in PL/pgSQL was the wrong parameter](numbered-parameters-skip-out.md) |
 | wrong answer | [A time zone that was set as a number read back with the other sign](numeric-zone-reads-back-with-the-other-sign.md) |
+| wrong answer | [A login under a role was told `false` of a commit in the space of one of its groups](office-under-a-role-is-taken-for-a-pool.md) |
 | wrong answer | [After two sites were lost, the old disk of a node that had stayed down was let back in](old-disk-of-a-node-that-stayed-down.md) |
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
 | wrong answer | [A function that 0.1.0 made with `SET timezone = 9` kept the wrong sign](old-function-keeps-a-numeric-zone.md) |
@@ -439,6 +442,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A statement saw `transaction_read_only` as a later one had set it](statement-reads-a-later-read-only.md) |
 | wrong answer | [`statement_timestamp()` was the time of the transaction](statement-timestamp-stands-still.md) |
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
+| wrong answer | [After `SET CONSTRAINTS` or `NOTIFY`, a first `LOCK TABLE` showed old rows](statement-without-a-snapshot-counts-as-a-query.md) |
 | wrong answer | [A message that was stopped dropped a `setval` that PostgreSQL keeps](stopped-message-drops-a-setval.md) |
 | wrong answer | [The `setval` of a stopped message gave out cached ids again](stopped-setval-repeats-cached-ids.md) |
 | wrong answer | [A store that came back with commits beyond its epoch's cut served rows that no other site had](store-beyond-the-cut-serves.md) |
