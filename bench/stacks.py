@@ -7,7 +7,7 @@ import subprocess
 # A sample belongs to the first stage whose pattern is in its stack.
 STAGES = {name: re.compile(pattern) for name, pattern in dict(
     collector=r'gcBgMark|bgsweep|gcAssist|bgscav',
-    disk=r'io_wq_worker',
+    disk=r'io_wq_worker|^(?!.*runtime[.]).*(pwrite|fdatasync|pipe_)',
     monitor=r'runtime\.sysmon',
     scheduler=r'runtime\.(mcall|schedule|goready|ready|wakep)(;|$)',
     client_write=r'nowait\.\(\*socket\)\.Write',

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestNothingIsWrittenOrSentAfterAFailure` in `internal/storage/commitlog`, and `TestWriteThatTheDiskHasFailedIsNotTriedAgain` in `internal/base/uring`
+- **Test:** `TestNothingIsWrittenOrSentAfterAFailure` in `internal/storage/commitlog`, and `TestWriteThatTheDiskHasFailedIsNotTriedAgain` in `internal/base/syncer`
 - **Found by:** a tester, with one EIO beside a backup to a slow place
 
 **How it showed.** The node said that it dropped its clients, and voted for 10 s more. Its log then had a hole. Once a second site was destroyed, acknowledged rows were gone.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestEveryRequestGoesToAWorker` in `internal/base/uring`
+- **Test:** `TestCallerWritesNothingItself` in `internal/base/syncer`
 - **Found by:** a tester, on journaled ext4
 
 **How it showed.** The commit path's thread slept in `io_uring_enter`, and the collector, and so every goroutine, waited for it.

@@ -17,7 +17,7 @@ var bugs = []bug{
 	}, "--placement spread --faults kill-node,cut-site"},
 	{"skip-the-sync", []edit{
 		{"base/actor/durable.go", "return w.File.SyncData()", "if len(w.Pieces) > 1 { return nil }; return w.File.SyncData()"},
-		// Under io_uring, this is how the lab's disk learns of a sync. TestDirectWrite shows that the kernel is asked for one.
+		// With a syncer, this is how the lab's disk learns of a sync. TestDirectWrite shows that the kernel is asked for one.
 		{"server/node/direct.go", "end(err == nil)", "end(err == nil && len(w.Pieces) == 1)"},
 	}, "--faults power-loss"},
 	{"serve-from-beyond-the-cut", []edit{

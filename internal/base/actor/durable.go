@@ -36,7 +36,7 @@ func (w DurableWrite) Start(env Env, lane Lane, done func(error)) {
 	env.Background(lane, func() { err = w.Do() }, func() { done(err) })
 }
 
-// DirectWriter is an Env that can leave a DurableWrite to the kernel, so that no thread of the process waits for it.
+// DirectWriter is an Env that can make a DurableWrite with no goroutine that waits for it.
 type DirectWriter interface {
 	// WriteDirectly does what Start promises, or else nothing and reports false.
 	WriteDirectly(lane Lane, w DurableWrite, done func(error)) bool

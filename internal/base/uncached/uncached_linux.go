@@ -17,9 +17,3 @@ func bypassCache(fd uintptr) {
 	}
 	_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) // Otherwise each write drops the pages that it meets.
 }
-
-// Is reports whether a file's writes go around the page cache.
-func Is(fd uintptr) bool {
-	flags, _, errno := unix.RawSyscall(unix.SYS_FCNTL, fd, unix.F_GETFL, 0)
-	return errno == 0 && flags&unix.O_DIRECT != 0
-}

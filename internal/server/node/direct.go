@@ -5,22 +5,22 @@ import (
 	"errors"
 
 	"tidewater/internal/base/actor"
-	"tidewater/internal/base/uring"
+	"tidewater/internal/base/syncer"
 )
 
 var _ actor.DirectWriter = (*loop)(nil)
 
-// startRing lets the cores write through io_uring. It follows startReactor.
-func (m *machinery) startRing() error {
-	ring, err := uring.New(int(actor.Lanes))
+// startSyncers lets the cores write without a goroutine that waits for the disk. It follows startReactor.
+func (m *machinery) startSyncers() error {
+	pool, err := syncer.New()
 	if err != nil {
 		return err
 	}
-	if m.reactor.Watch(ring.Control, ring.Reap) == nil {
-		ring.Close()
+	if m.reactor.Watch(pool.Control, pool.Reap) == nil {
+		pool.Close()
 		return errors.ErrUnsupported
 	}
-	m.ring = ring
+	m.syncers = pool
 	return nil
 }
 
@@ -28,7 +28,7 @@ func (m *machinery) startRing() error {
 func (l *loop) WriteDirectly(id actor.Lane, w actor.DurableWrite, done func(error)) bool {
 	file, allows := w.File.(actor.DirectFile)
 	lane := l.lanes[id]
-	if l.ring == nil || !allows || !lane.occupy() {
+	if l.syncers == nil || !allows || !lane.occupy() {
 		return false
 	}
 	fd, end := file.BeginDirect(w.Pieces)
@@ -38,15 +38,15 @@ func (l *loop) WriteDirectly(id actor.Lane, w actor.DurableWrite, done func(erro
 	}
 	tell := func(err error) { l.push(mail{message: finished(func() { done(err) })}, unbounded) }
 	ended := func(err error) {
-		if err = cmp.Or(end(err == nil), err); errors.Is(err, uring.ErrNotWritten) {
+		if err = cmp.Or(end(err == nil), err); errors.Is(err, syncer.ErrNotWritten) {
 			lane.vacate(func() { tell(w.Do()) }) // The disk may be full, which the file's own methods wait out.
 			return
 		}
 		lane.vacate(nil)
 		tell(err)
 	}
-	if !l.ring.Start(fd, w.Pieces, ended) {
-		ended(uring.ErrNotWritten)
+	if !l.syncers.Start(fd, w.Pieces, ended) {
+		ended(syncer.ErrNotWritten)
 	}
 	return true
 }

@@ -27,7 +27,7 @@ func startObeyers(t *testing.T) *machinery {
 	if err := m.startReactor(); err != nil {
 		t.Fatal(err)
 	}
-	_ = m.startRing() // A test that needs the ring looks for it.
+	_ = m.startSyncers() // A test that needs them looks for them.
 	ctx, stop := context.WithCancel(t.Context())
 	t.Cleanup(func() { stop(); m.stop() })
 	m.run(ctx, [actor.Parts]actor.Core{obeyer{}, obeyer{}, obeyer{}, obeyer{}, obeyer{}})
@@ -84,8 +84,8 @@ func TestDirectWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, path := startObeyers(t), filepath.Join(t.TempDir(), "log")
-			if m.ring == nil {
-				t.Skip("this machine has no io_uring")
+			if m.syncers == nil {
+				t.Skip("this system has no syncers")
 			}
 			f := divertedFile{synced: make(chan bool, 1)}
 			f.File, _ = os.Create(path)
@@ -104,7 +104,7 @@ func TestDirectWrite(t *testing.T) {
 				seen <- data
 			}, nil)
 			if err, synced, data := <-ended, <-f.synced, <-seen; !errors.Is(err, c.err) || synced != c.synced || string(data) != c.want {
-				t.Errorf("it ended with %v, the ring's sync was done: %v, and the lane's next job saw %q", err, synced, data)
+				t.Errorf("it ended with %v, the direct sync was done: %v, and the lane's next job saw %q", err, synced, data)
 			}
 		})
 	}

@@ -15,7 +15,7 @@ type lane struct {
 	more          sync.Cond
 	jobs          []func()
 	running, idle int
-	// occupied says that the kernel is doing a job, for which the others wait.
+	// occupied says that a syncer is doing a job, for which the others wait.
 	occupied, stopped bool
 }
 

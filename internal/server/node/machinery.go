@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
-	"tidewater/internal/base/uring"
+	"tidewater/internal/base/syncer"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/monitor"
 	"tidewater/internal/transport"
@@ -35,8 +35,8 @@ type machinery struct {
 	// reactor may be nil. inRound says that it has yet to look for the turns that are due.
 	reactor *reactor.Reactor
 	inRound atomic.Bool
-	// ring may be nil too.
-	ring *uring.Ring
+	// syncers may be nil too.
+	syncers *syncer.Pool
 
 	loops   [actor.Parts]*loop
 	lanes   [actor.Lanes]*lane
@@ -107,7 +107,7 @@ func (m *machinery) stop() {
 		l.mu.Unlock()
 	}
 	m.workers.Wait()
-	if m.reactor.Close(); m.ring != nil {
-		m.ring.Close()
+	if m.reactor.Close(); m.syncers != nil {
+		m.syncers.Close()
 	}
 }

@@ -250,8 +250,8 @@ func (n *node) runProcess(ctx context.Context) error {
 	}
 	if err := p.startReactor(); err != nil {
 		n.Logger.Warn("this node gives each link and core a thread, which takes more CPU", "error", err)
-	} else if err := p.startRing(); err != nil {
-		n.Logger.Info("this node syncs its commit log without io_uring, which takes more CPU", "error", err)
+	} else if err := p.startSyncers(); err != nil {
+		n.Logger.Warn("this node syncs its commit log in goroutines, which takes more CPU", "error", err)
 	}
 	p.monitor = p.newMonitor()
 	sql.SetMonitor(p.monitor)

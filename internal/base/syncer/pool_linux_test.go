@@ -1,11 +1,13 @@
-package uring
+package syncer
 
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -16,23 +18,27 @@ import (
 	"tidewater/internal/base/uncached"
 )
 
+func reap(r *Pool) {
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(r.results.out), Events: unix.POLLIN}}, -1) // A signal only makes it look early.
+	r.Reap()
+}
+
 // run returns how a chain has ended.
-func run(t *testing.T, r *Ring, fd uintptr, pieces []actor.Piece) (ends []error) {
+func run(t *testing.T, r *Pool, fd uintptr, pieces []actor.Piece) (ends []error) {
 	if !r.Start(fd, pieces, func(err error) { ends = append(ends, err) }) {
-		t.Fatal("an idle ring took no chain")
+		t.Fatal("an idle pool took no write")
 	}
 	for len(ends) == 0 {
-		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(r.fd), Events: unix.POLLIN}}, -1) // A signal only makes it look early.
-		r.Reap()
+		reap(r)
 	}
 	return ends
 }
 
-// The file cannot grow, so a write across its end is short, as on a disk that fills. There are more chains than the ring has places.
+// The file cannot grow, so a write across its end is short, as on a disk that fills.
 func TestChainEndsOnceAndNoShortWritePassesForSynced(t *testing.T) {
-	r, err := New(4)
+	r, err := New()
 	if err != nil {
-		t.Skip("this machine has no io_uring")
+		t.Fatal(err)
 	}
 	defer r.Close()
 	page := int64(os.Getpagesize())
@@ -67,9 +73,9 @@ func TestChainEndsOnceAndNoShortWritePassesForSynced(t *testing.T) {
 }
 
 func TestUncachedChainEndsOnceAndNoRefusedWritePassesForSynced(t *testing.T) {
-	r, err := New(4)
+	r, err := New()
 	if err != nil {
-		t.Skip("this machine has no io_uring")
+		t.Fatal(err)
 	}
 	defer r.Close()
 	path := filepath.Join(t.TempDir(), "watermark")
@@ -81,7 +87,7 @@ func TestUncachedChainEndsOnceAndNoRefusedWritePassesForSynced(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer f.Close()
-	if !uncached.Is(f.Fd()) {
+	if flags, _ := unix.FcntlInt(f.Fd(), unix.F_GETFL, 0); flags&unix.O_DIRECT == 0 {
 		t.Skip("this file system has no direct writes")
 	}
 	page := uncached.Pages(1)
@@ -108,36 +114,76 @@ func TestUncachedChainEndsOnceAndNoRefusedWritePassesForSynced(t *testing.T) {
 
 // A disk that has failed a write or a flush may have dropped others with it.
 func TestWriteThatTheDiskHasFailedIsNotTriedAgain(t *testing.T) {
-	for _, selfSyncing := range []bool{false, true} {
-		for tag := range uint64(2) {
-			c := chain{pieces: []actor.Piece{{Data: []byte("entry")}}, selfSyncing: selfSyncing}
-			if err := c.outcome(result{tag: tag, value: -int32(unix.EIO)}); !errors.Is(err, unix.EIO) {
-				t.Errorf("request %d of a chain that syncs itself (%t) ends with %v", tag, selfSyncing, err)
-			}
+	for _, written := range []bool{false, true} {
+		if err := outcome(written, unix.EIO); !errors.Is(err, unix.EIO) {
+			t.Errorf("with all pieces written (%t) it ends with %v", written, err)
 		}
+	}
+	if err := outcome(true, unix.ENOSPC); !errors.Is(err, unix.ENOSPC) {
+		t.Errorf("a sync that found no room ends with %v", err)
 	}
 }
 
-// A write that the kernel begins in the caller's system call may wait there for the journal of ext4.
-func TestEveryRequestGoesToAWorker(t *testing.T) {
-	r, err := New(4)
+// Each write has a thread, so none waits for another's sync. Those threads then serve the later ones.
+func TestWritesSideBySideEachEndOnce(t *testing.T) {
+	r, err := New()
 	if err != nil {
-		t.Skip("this machine has no io_uring")
-	}
-	defer r.Close()
-	path, page := filepath.Join(t.TempDir(), "watermark"), uncached.Pages(1)
-	if err := os.WriteFile(path, page, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	f, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified, uncached.Option{})
+	defer r.Close()
+	f, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer f.Close()
-	run(t, r, f.Fd(), []actor.Piece{{Data: page}, {Data: page}})
-	for _, q := range r.requests[:r.requestTail.Load()] {
-		if q.flags&flagAsync == 0 {
-			t.Errorf("the request %+v is begun by its caller", q)
+	const atOnce = 20
+	var want, ended []byte
+	for range 3 {
+		for range atOnce {
+			i := byte(len(want))
+			want = append(want, i)
+			began := r.Start(f.Fd(), []actor.Piece{{Offset: int64(i), Data: []byte{i}}}, func(err error) {
+				if ended = append(ended, i); err != nil {
+					t.Error(err)
+				}
+			})
+			if !began {
+				t.Fatal("a write was refused")
+			}
 		}
+		for len(ended) < len(want) {
+			reap(r)
+		}
+	}
+	slices.Sort(ended)
+	if data, err := os.ReadFile(f.Name()); err != nil || !bytes.Equal(data, want) || !bytes.Equal(ended, want) || r.started != atOnce {
+		t.Errorf("%d threads ended the writes %v, and the file has %v, with %v", r.started, ended, data, err)
+	}
+}
+
+// A write that is made in the caller's system call may wait there for the journal of ext4.
+func TestCallerWritesNothingItself(t *testing.T) {
+	r, err := New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	f, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	written := func() (count int) {
+		counts, _ := os.ReadFile("/proc/thread-self/io")
+		if _, err := fmt.Sscanf(string(counts), "rchar: %d\nwchar: %d", new(int), &count); err != nil {
+			t.Skip("this kernel does not count what a thread writes")
+		}
+		return count
+	}
+	before, data := written(), make([]byte, 64<<10)
+	if ends := run(t, r, f.Fd(), []actor.Piece{{Data: data}}); ends[0] != nil || written()-before >= len(data) {
+		t.Errorf("the write ended with %v, and its caller has written %d bytes", ends, written()-before)
 	}
 }

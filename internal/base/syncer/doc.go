@@ -1,8 +1,9 @@
-// Package uring has the kernel write and sync files by itself, through io_uring.
+// Package syncer writes and syncs files on threads that Go's scheduler has no part in.
 //
 // A goroutine that waits for a disk costs far more than the sync. Go's monitor thread wakes every 20 µs meanwhile,
-// and hands the goroutine's processor to a third thread: see journal/one-thread.md.
-package uring
+// and hands the goroutine's processor to a third thread. io_uring avoids that, but wakes the thread that made a request
+// for each step of it: see journal/cost-of-a-vote.md.
+package syncer
 
 import "errors"
 
