@@ -56,8 +56,8 @@ type ledger struct {
 	record []byte
 	// shadow has the content of a file that is not in the page cache, so that no overwrite waits for a read of the disk.
 	shadow []byte
-	// mapped, if not nil, is the start of the ledger's file. Such a file is written for every vote, and three system calls for each
-	// would cost the node half as much again as the write.
+	// mapped is the start of the ledger's file, from the first direct write on. There is one of those for every vote, and
+	// three system calls for each would cost the node half as much again as the write.
 	mapped []byte
 }
 
@@ -66,6 +66,8 @@ type header struct{ synced, begin, end int64 }
 const (
 	headerSize = 24
 	recordHead = 16
+	// mappedSize has room for the records of a vote's write.
+	mappedSize = 12 << 10
 )
 
 var order = binary.LittleEndian
@@ -85,22 +87,32 @@ func (l *ledger) setShadow(content []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.shadow = content
-	// The room is filled first, since a full disk would otherwise end the process at a later store. If that fails, writes will do.
-	size := headerSize + 2*recordHead + int64(len(content))/2
-	if l.mapped != nil || l.header.end > size {
+}
+
+// mapStart fills the room first, since a full disk would otherwise end the process at a later store. If that fails, writes will do.
+func (l *ledger) mapStart() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.mapped != nil || l.header.end > mappedSize {
 		return
 	}
-	if _, err := l.file.WriteAt(make([]byte, size-l.header.end), l.header.end); err == nil {
-		l.mapped, _ = syscall.Mmap(int(l.file.Fd()), 0, int(size), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if _, err := l.cached.WriteAt(make([]byte, mappedSize-l.header.end), l.header.end); err == nil {
+		l.mapped, _ = syscall.Mmap(int(l.cached), 0, mappedSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 	}
 }
 
+// store sets a field of the mapped header, in a way that SIGKILL cannot tear, and after all earlier stores.
+func (l *ledger) store(offset int, value int64) {
+	var field [8]byte
+	order.PutUint64(field[:], uint64(value))
+	(*atomic.Uint64)(unsafe.Pointer(&l.mapped[offset])).Store(binary.NativeEndian.Uint64(field[:]))
+}
+
 func (l *ledger) setHeader(h header) error {
-	if l.mapped != nil && h.synced == l.header.synced && h.begin == l.header.begin {
-		// One store cannot be torn by SIGKILL, and this one follows those of the record.
-		var end [8]byte
-		order.PutUint64(end[:], uint64(h.end))
-		(*atomic.Uint64)(unsafe.Pointer(&l.mapped[16])).Store(binary.NativeEndian.Uint64(end[:]))
+	if l.mapped != nil && h.begin == l.header.begin {
+		// Between the two, a sync has got the appends to the disk and not yet the overwrites, as a real one may.
+		l.store(0, h.synced)
+		l.store(16, h.end)
 		l.header = h
 		return nil
 	}
@@ -200,6 +212,7 @@ func (l *ledger) beginDirect(f vfs.File, pieces []actor.Piece) (end func(synced 
 	if !l.syncing.TryLock() {
 		return nil
 	}
+	l.mapStart()
 	for _, p := range pieces {
 		if _, err := l.write(f, p.Data, p.Offset, func() (int, error) { return len(p.Data), nil }); err != nil {
 			l.syncing.Unlock()
