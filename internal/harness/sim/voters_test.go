@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/transport"
 )
 
 // Sites of three nodes or more: three voters in each, revisions that keep the log, and the standby.
@@ -378,4 +381,27 @@ func TestLeavingAHaltingAdjudicator(t *testing.T) {
 			heal()
 		}, fourNodes)
 	}
+}
+
+// Only the third voter of each other site needs a feed from another node. The rest have the entries, and hear in time what is durable.
+func TestVotersFeedThemselves(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		fed := map[cluster.NodeID]int{}
+		excess := s.longestExcess(4*time.Second, nil, func() {
+			s.hinder(hindrance{from: s.machines, to: s.machines, only: func(e *transport.Envelope) bool {
+				if _, is := e.Message.(*commitlog.Feed); is && e.From.Node != e.To {
+					fed[e.To]++
+				}
+				return false
+			}})
+		})
+		s.expect(excess < 20*ms, "no request is %v above its floor", excess)
+		most := slices.Max(slices.Collect(maps.Values(fed)))
+		for site := range siteNames {
+			for place, m := range s.voters(site) {
+				s.expect(place == 2 && site != s.adjudicator().site || fed[m.id] < most/4, "%s has had %d feeds from others, of %d", m.id, fed[m.id], most)
+			}
+		}
+	}, threeNodes)
 }

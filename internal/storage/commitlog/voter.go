@@ -51,6 +51,8 @@ type peer struct {
 	sends bool
 	// crosses says that it is at one end of a lane between sites. Commits wait for those, and mostly not for the third of a site.
 	crosses bool
+	// leads says that it is the adjudicator, whose node feeds itself, and so waits to hear what is durable.
+	leads bool
 	// heard is the best that it has said. told is what it was last sent, at toldAt.
 	heard, told progress
 	toldAt      time.Duration
@@ -74,7 +76,7 @@ func (r *replica) vote(self cluster.Process, epoch *cluster.Epoch, now time.Dura
 		if process == self {
 			continue
 		}
-		p := &peer{Process: process}
+		p := &peer{Process: process, leads: process == log.Adjudicator()}
 		if known := before.peer(process); known != nil {
 			p.heard = known.heard
 		}
@@ -213,7 +215,7 @@ func (v *voter) newsDue(p *peer, current *progress) time.Duration {
 	switch {
 	case !mate && p.sends && current.away > p.told.away:
 		return 0
-	case mate && p.crosses && v.atHome && v.firsthand > min(p.told.home, p.told.away):
+	case mate && (p.crosses || p.leads) && v.atHome && v.firsthand > min(p.told.home, p.told.away):
 		return 0
 	case !mate || v.voted <= p.told.voted:
 	case v.seal != nil || p.crosses && v.needsVote(p):

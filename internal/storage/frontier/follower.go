@@ -153,10 +153,10 @@ func (f *Follower) follow() {
 	}
 	f.following = epoch
 	for id, s := range f.sources {
-		s.holders, s.laneEnds = epoch.Holders[id], nil
+		s.holders, s.prompt = epoch.Holders[id], nil
 		if epoch.Cut == cluster.Never {
 			// Former voters have the log's past, but get no more of it.
-			s.holders, s.laneEnds = f.latest.Logs[id].Nodes(), laneEnds(f.latest, &f.latest.Logs[id])
+			s.holders, s.prompt = f.latest.Logs[id].Nodes(), firstToHear(f.latest, &f.latest.Logs[id], f.board.Self)
 		}
 	}
 }

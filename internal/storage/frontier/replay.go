@@ -93,6 +93,6 @@ func (s *source) spareHolder(view *cluster.View, ranked []cluster.NodeID) int {
 	return slices.IndexFunc(ranked, func(node cluster.NodeID) bool {
 		peer := view.Peer(node)
 		well := peer.Status.Ready && !peer.Quiet && !peer.Status.SlowDisk
-		return well && peer.Site == view.Self().Site && !slices.Contains(s.laneEnds, node) && !slices.Contains(s.tried, node)
+		return well && peer.Site == view.Self().Site && !slices.Contains(s.prompt, node) && !slices.Contains(s.tried, node)
 	})
 }

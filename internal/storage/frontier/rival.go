@@ -15,6 +15,8 @@ import (
 const (
 	leastSilence = 8 * time.Millisecond
 	raceEvery    = 500 * time.Millisecond
+	// Chance decides many races. A node's own log costs no message to race, nor to follow, so it soon gets another.
+	raceOwnEvery = 25 * time.Millisecond
 	// Gaps beyond longestGap are pauses, and say nothing of the log's pace.
 	longestGap = 100 * time.Millisecond
 )
@@ -57,7 +59,7 @@ func (f *Follower) challenge(s *source, view *cluster.View, now time.Duration) t
 		return tendEvery
 	}
 	due := s.advanced + max(leastSilence, s.pace*5/2)<<s.rival.count
-	if now < due && (s.rival.count > 0 || now < s.raced+raceEvery || f.replay.replaying) { // In a replay each race costs a whole window.
+	if now < due && (s.rival.count > 0 || now < s.raced+s.raceInterval(view) || f.replay.replaying) { // In a replay each race costs a whole window.
 		return due - now
 	}
 	s.raced = now
@@ -68,6 +70,13 @@ func (f *Follower) challenge(s *source, view *cluster.View, now time.Duration) t
 	f.startRival(s, mates[s.rival.count%len(mates)])
 	s.rival.count++
 	return leastSilence
+}
+
+func (s *source) raceInterval(view *cluster.View) time.Duration {
+	if self := view.Self(); s.holder != self.Node && slices.Contains(s.prompt, self.Node) && !self.Status.SlowDisk {
+		return raceOwnEvery
+	}
+	return raceEvery
 }
 
 func (f *Follower) startRival(s *source, holder cluster.NodeID) {
@@ -88,13 +97,17 @@ func (s *source) ranked(view *cluster.View) []cluster.NodeID {
 	nodes := view.Nearest(s.holders)
 	first := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.NodeID) bool {
 		peer := view.Peer(node)
-		return !slices.Contains(s.laneEnds, node) || peer.Site != view.Self().Site || peer.Quiet || peer.Status.SlowDisk
+		return !slices.Contains(s.prompt, node) || peer.Site != view.Self().Site || peer.Quiet || peer.Status.SlowDisk
 	})
 	return append(first, slices.DeleteFunc(nodes, func(node cluster.NodeID) bool { return slices.Contains(first, node) })...)
 }
 
-// laneEnds returns the voters at either end of a lane between two sites.
-func laneEnds(epoch *cluster.Epoch, log *cluster.Log) (nodes []cluster.NodeID) {
+// firstToHear returns the voters at either end of a lane between two sites. For the adjudicator it adds that one, which
+// they tell what is durable as soon as they could feed it, and whose machine is then spared a second copy of its own entries.
+func firstToHear(epoch *cluster.Epoch, log *cluster.Log, self cluster.Process) (nodes []cluster.NodeID) {
+	if log.Adjudicator() == self {
+		nodes = append(nodes, self.Node)
+	}
 	for _, lane := range epoch.Quorum(log.Voters).Lanes() {
 		if epoch.SiteOf(lane.From.Node) != epoch.SiteOf(lane.To.Node) {
 			nodes = append(nodes, lane.From.Node, lane.To.Node)

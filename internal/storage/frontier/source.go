@@ -31,8 +31,8 @@ const (
 type source struct {
 	name    commitlog.Name
 	holders []cluster.NodeID
-	// laneEnds are those of them that hear from another site directly.
-	laneEnds []cluster.NodeID
+	// prompt are those of them whose feeds come soonest.
+	prompt []cluster.NodeID
 
 	// closed is the timestamp up to which the log has arrived. Invariant: it never falls, and is
 	// never below the frontier.
