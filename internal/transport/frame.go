@@ -96,6 +96,9 @@ type frameReader struct {
 	trickling func()
 	// reported is when that was last called for this frame, or else when its first piece came.
 	reported time.Time
+	// These save an allocation for each message.
+	header  [frameHeader]byte
+	decoder wire.Codec
 }
 
 // read fills v from the next message, which may have up to limit bytes. v keeps the frame's memory.
@@ -105,7 +108,7 @@ func (r *frameReader) read(limit uint32, v wire.Value) error {
 		if err != nil {
 			return err
 		} else if !packed {
-			return wire.Decode(body, v)
+			return r.decode(body, v)
 		}
 		if size, err := s2.DecodedLen(body); err != nil || size > min(maxPacked, int(limit)) {
 			return errBadPacking
@@ -124,17 +127,25 @@ func (r *frameReader) read(limit uint32, v wire.Value) error {
 	if err := verify(frame, frame[frameHeader:]); err != nil {
 		return err
 	}
-	return wire.Decode(frame[frameHeader:], v)
+	return r.decode(frame[frameHeader:], v)
+}
+
+func (r *frameReader) decode(body []byte, v wire.Value) error {
+	r.decoder = wire.Decoder(body)
+	v.Fields(&r.decoder)
+	err := r.decoder.End()
+	r.decoder = wire.Codec{}
+	return err
 }
 
 var errBadPacking = fmt.Errorf("%w: a compressed frame does not hold whole frames", wire.ErrMalformed)
 
 func (r *frameReader) readFrame(limit uint32) (body []byte, packed bool, err error) {
-	var header [frameHeader]byte
-	if _, err := io.ReadFull(r.from, header[:]); err != nil {
+	header := r.header[:]
+	if _, err := io.ReadFull(r.from, header); err != nil {
 		return nil, false, err
 	}
-	length := binary.LittleEndian.Uint32(header[:])
+	length := binary.LittleEndian.Uint32(header)
 	size := length &^ packedBit
 	if size > limit {
 		return nil, false, fmt.Errorf("%w: a frame of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
@@ -148,7 +159,7 @@ func (r *frameReader) readFrame(limit uint32) (body []byte, packed bool, err err
 	if err := r.fill(body); err != nil {
 		return nil, false, err
 	}
-	return body, packed, verify(header[:], body)
+	return body, packed, verify(header, body)
 }
 
 func (r *frameReader) fill(body []byte) error {

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 // firstBuffer is all that most connections ever need, since they carry only pings, or nothing.
@@ -27,6 +28,8 @@ type inbound struct {
 	mesh   *Mesh
 	buffer *bufio.Reader
 	frames frameReader
+	// envelope keeps the names of the last message, which are mostly those of the next.
+	envelope Envelope
 
 	// While reclaim is not nil the connection is lent, and mu guards the fields above too. returned ends a loan.
 	mu       sync.Mutex
@@ -43,8 +46,8 @@ func (m *Mesh) dispatch(from io.Reader, lend lender, peer cluster.NodeID) error 
 		}
 	}}
 	for {
-		e, err := in.next()
-		if err == nil && ClassOf(e.Message) == Normal {
+		message, err := in.next()
+		if err == nil && ClassOf(message) == Normal {
 			err = in.lend(lend)
 		}
 		if err != nil {
@@ -54,8 +57,9 @@ func (m *Mesh) dispatch(from io.Reader, lend lender, peer cluster.NodeID) error 
 }
 
 // next reads one message, and passes it on.
-func (in *inbound) next() (*Envelope, error) {
-	e, board := new(Envelope), in.mesh.opts.Board
+func (in *inbound) next() (wire.Value, error) {
+	e, board := &in.envelope, in.mesh.opts.Board
+	defer func() { e.Message = nil }()
 	switch err := in.frames.read(maxFrame, e); {
 	case err != nil:
 		return nil, err
@@ -65,7 +69,7 @@ func (in *inbound) next() (*Envelope, error) {
 	case board.View.Load().Epoch.Member(e.To) != nil:
 		in.mesh.link(e.To, ClassOf(e.Message)).push(e)
 	}
-	return e, nil
+	return e.Message, nil
 }
 
 // lend returns when the connection needs its goroutine again.

@@ -54,6 +54,8 @@ type link struct {
 	// floor is the earliest format that the last handshake allowed.
 	floor  wire.Format
 	queued []byte
+	// encoder saves an allocation for each message.
+	encoder wire.Codec
 	// idle is the connection while senders may write to it.
 	idle *outlet
 }
@@ -68,8 +70,11 @@ func (l *link) add(e *Envelope) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e.Format = max(e.Format, l.floor)
-	if len(l.queued) < maxQueued {
-		l.queued = appendFrame(l.queued, e)
+	if start := len(l.queued); start < maxQueued {
+		l.encoder = wire.Encoder(append(l.queued, make([]byte, frameHeader)...))
+		e.Fields(&l.encoder)
+		l.queued, l.encoder = l.encoder.Buffer(), wire.Codec{}
+		fillHeader(l.queued[start:], 0)
 	}
 }
 

@@ -27,7 +27,7 @@ func testTLS() *tls.Config {
 }
 
 // addMember adds a member to the epoch. A running mesh reads its epoch, so start the meshes only after the last member is added.
-func addMember(t *testing.T, epoch *cluster.Epoch, self cluster.Member, opts Options) (start func() *Mesh) {
+func addMember(t testing.TB, epoch *cluster.Epoch, self cluster.Member, opts Options) (start func() *Mesh) {
 	var listener net.Listener
 	for err := error(nil); opts.Port == nil; {
 		if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {

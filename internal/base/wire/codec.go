@@ -165,12 +165,12 @@ func AppendBytes(dst, v []byte) []byte {
 	return Extend(binary.AppendUvarint(dst, uint64(len(v))+1), v)
 }
 
-// String codes a string.
+// String codes a string. It allocates none if v has the same already.
 func String[T ~string](c *Codec, v *T) {
-	if c.decoding {
-		*v = T(c.take(c.uvarint()))
-	} else {
+	if !c.decoding {
 		c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))), *v...)
+	} else if read := c.take(c.uvarint()); string(read) != string(*v) {
+		*v = T(read)
 	}
 }
 

@@ -33,9 +33,10 @@ type Conn struct {
 	raw     syscall.RawConn
 	in, out transfer
 	// While it is lent, reads is how many more are worth making in the round.
-	lent     atomic.Bool
-	reads    atomic.Int32
-	readOnce func(fd uintptr)
+	lent  atomic.Bool
+	reads atomic.Int32
+	// These make one call, without waiting.
+	readOnce, writeOnce func(fd uintptr)
 }
 
 // transfer is the state of the call in one direction. A closure for each call would be allocated.
@@ -60,6 +61,7 @@ func Wrap(conn net.Conn) net.Conn {
 	c := &Conn{Conn: conn, raw: raw}
 	c.in.try, c.out.try = c.in.read, c.out.write
 	c.readOnce = func(fd uintptr) { c.in.read(fd) }
+	c.writeOnce = func(fd uintptr) { c.out.done, c.out.err = Write(fd, c.out.data) }
 	return c
 }
 
@@ -104,9 +106,16 @@ func (c *Conn) Read(p []byte) (int, error) {
 func (c *Conn) Write(p []byte) (int, error) { return c.out.run("write", p, c.raw.Write) }
 
 // WriteNow implements Writer.
-func (c *Conn) WriteNow(p []byte) (n int) {
-	_ = c.raw.Control(func(fd uintptr) { n, _ = Write(fd, p) })
-	return n
+func (c *Conn) WriteNow(p []byte) int {
+	t := &c.out
+	if !t.TryLock() {
+		return 0
+	}
+	defer t.Unlock()
+	t.data, t.done = p, 0
+	_ = c.raw.Control(c.writeOnce)
+	t.data = nil
+	return t.done
 }
 
 // HasInput reports whether a connection has bytes that are yet to be read. It is for the goroutine that reads.

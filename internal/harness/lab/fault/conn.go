@@ -115,8 +115,7 @@ func (c *conn) WriteNow(p []byte) int {
 	case c.broken != nil || c.closedAt != 0 || c.out.bitRate.Load() > 0 || c.queue.Len()+len(p) > window:
 		return 0
 	case len(c.parcels) == 0 && c.out.clear():
-		n, _ := c.writeNow(p)
-		return n
+		return c.Conn.(nowait.Writer).WriteNow(p)
 	}
 	c.send(p, now())
 	return len(p)

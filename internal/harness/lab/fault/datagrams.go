@@ -91,9 +91,11 @@ func (p *datagramPath) deliver() instant {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	t, delay := now(), p.link.delay()
-	for len(p.flying) > 0 && p.flying[0].sent.add(delay) <= t {
-		p.due = append(p.due, p.flying[0].data)
-		p.flying[0], p.flying = datagram{}, p.flying[1:]
+	for len(p.due) < len(p.flying) && p.flying[len(p.due)].sent.add(delay) <= t {
+		p.due = append(p.due, p.flying[len(p.due)].data)
+	}
+	if arrived := len(p.due); arrived > 0 {
+		p.flying = slices.Delete(p.flying, 0, arrived)
 	}
 	if len(p.due) > 0 && !p.link.cut.Load() {
 		p.send(p.due)
