@@ -21,7 +21,7 @@ Go wakes a second thread whenever a goroutine is made ready or a timer is set. A
 - **Slow turns.** A core whose turns average over 300 µs runs on its own goroutine, so a busy adjudicator has a thread and an idle one needs none. Control always does, with Go's timers.
   A round that is stuck is left behind within 20 ms, and a new goroutine makes the next. Frames over 256 KiB go back to their connection's goroutine.
 - **io_uring for the log** (19511a6d). The same writes and the same `fdatasync` go to the kernel as one chain, and the reactor hears of its end. The watermark stays.
-  A write that fails is made again in a lane, which waits out a full disk. A sync that fails is never repeated. Where io_uring is forbidden, the lanes do it all.
+  A write that fails is made again in a lane, which waits out a full disk. A sync that fails is never repeated. [Threads of our own](cost-of-a-vote.md) have since taken io_uring's place.
 
 ## First measurements
 

@@ -9,6 +9,6 @@
 
 **Cause.** A direct write was begun in the caller's system call. It updates the file's time, and for that can wait for the journal. The call is a raw one, which Go cannot interrupt.
 
-**Fix.** Every request goes to a worker of the kernel's.
+**Fix.** Every write is left to another thread.
 
 **Cost.** One more wake-up of a worker for each watermark.

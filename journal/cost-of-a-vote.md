@@ -1,0 +1,78 @@
+# What a vote and a message cost
+
+## The problem
+
+At peak the log's writes, the messages between nodes, the lab's links and Go's scheduler took 29 µs of a commit's 98. Little of that goes by bytes.
+The cluster gives about 1,950 votes a second and sends over 20,000 messages, and in a virtual machine each thread that is woken costs about 40 µs.
+
+## A vote's two writes
+
+The protocol is as [it was](torn-pages.md): the entries and their image, a sync, two slots of the watermark, a sync. Only the way to the disk has changed.
+
+A bare program made each kind of write in turn, with entries of 69 KB, on a busy virtual disk with ext4 and no journal. These are medians of two runs, with the hand-over to another thread and back.
+
+| | µs of CPU | µs of waiting | switches of threads |
+| --- | --- | --- | --- |
+| the entries, through io_uring | 341, 330 | 771, 802 | 7.7 |
+| on a thread of `base/syncer` | 292, 283 | 668, 697 | 6.2 |
+| **that, with room allocated ahead** | **243, 231** | **595, 585** | 5.6 |
+| the watermark, through io_uring | 246, 220 | 574, 551 | 7.7 |
+| **on a thread** | **192, 183** | **490, 501** | 5.6 |
+
+So a vote takes 425 µs of CPU in place of 570, and waits 1.1 ms in place of 1.35. A commit waits for two in a row.
+
+io_uring's worker hands each request of a chain back to the thread that made it, which Go has by then put to sleep. A syncer is a goroutine that never returns from one call of C.
+It reads its jobs from a pipe and writes their ends to another, which the reactor watches. So Go's monitor thread never sees a system call begin.
+
+Room is allocated without a change of the file's length, by which a start knows a torn write. A segment has it from 1 MiB on, and never more than its own size or 4 MiB.
+
+These were timed in the same way, but without the hand-over. The present writes then take 173 to 193 µs, and 117 to 124.
+
+| not built | µs of CPU | why not |
+| --- | --- | --- |
+| filled segments | 149, 161 | filling doubles the bytes written. A segment that is used again has old records whose checksums hold, and neither has a length that tells anything |
+| filled segments, written directly | 104, 110 | that too, and a voter that catches up would have the commit path's thread read the disk |
+| the watermark through the page cache | 98, 106 | where the kernel's pages are larger than 4 KiB, some file systems would write all four slots |
+| its two slots side by side, by `io_submit` | 92, 100 | a process that has used that call waits in its exit for the kernel, and so would keep its ports open while the others wait to be refused. We did not time that |
+| one write for both slots | 85, 87 | a torn write could not be told from one stretch that has gone bad since |
+| one job for both writes | two wake-ups fewer | the next entries would wait for the watermark, and the lab's ledger would not know of the first sync in time |
+
+## Each change's own gain
+
+| change | before | after |
+| --- | --- | --- |
+| the adjudicator's node follows its own log, and its mates tell it what is durable: feeds to it in the simulator | 826 | 46 |
+| a voter races its own log every 25 ms while it follows another's: feeds to the six ends of lanes, in the same run | 769 | 135 |
+| allocations for a small message, at both ends (`BenchmarkMessage`) | 11 | 2, or 4 between sites |
+| system calls of the lab's ledger, for one vote | 9 | 1 |
+| an entry is compressed once for both sites: µs a commit at 24,000 to 30,000 a second | 2.1, 2.2, 2.2, 1.8 | 1.6, 1.5, 1.4, 1.6 |
+| a message's TLS records leave in one write: µs of sending a commit at peak, in single runs | 6.0 | 5.8 |
+
+The adjudicator's machine thus has two copies of each entry on its link, both going out, where it had three. One would need a hop from mate to mate before the first sync.
+
+## What is left
+
+A lab at 4,000 a second had these messages in a second, with about 185 entries:
+
+| | inside a site | between sites |
+| --- | --- | --- |
+| votes and other progress | 2,020 | 650 |
+| entries, and their fetches | 850 | 720 |
+| feeds, of which under half are left | 840 | |
+| requests | 540 | 1,490 |
+| pings and beats | 350 | 960 |
+
+Of the CPU of sending and receiving, half is in the kernel. No function of ours takes 3% of it. These were reckoned from counts, in µs a commit at peak, and not built:
+
+| | | its price |
+| --- | --- | --- |
+| the lab delays datagrams at their receiver, with no courier | 1.3 | it is only the lab's, and a node that is killed would no longer take its datagrams with it |
+| a site's third voter takes its entries from its feed | 1 | a new message, and a rule for when it may put off its sync |
+| the adjudicator's node votes only when a mate is late | 0.9 | each slow sync at home would cost a commit 2 ms and another vote |
+| a stream's acknowledgements leave with the datagrams that go the other way | 0.5 | half of that is the lab's |
+
+## Wrong guesses
+
+- That a chain of io_uring runs on one worker from end to end. It was built to spare wake-ups, and had eight for each write where a thread has under six.
+- That only a site's third voter is fed by another. Chance decided the races between two that are equally prompt, and the winner stayed for half a second.
+- That frames in buffers that are used again would gain much. With entries padded to their size at peak, new memory for frames was 7% of this work, and entries point into it for seconds.
