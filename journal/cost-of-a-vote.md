@@ -50,7 +50,27 @@ These were timed in the same way, but without the hand-over. The present writes 
 
 The adjudicator's machine thus has two copies of each entry on its link, both going out, where it had three. One would need a hop from mate to mate before the first sync.
 
+## All together
+
+`peak` at 150,000 a second with 2 million cards, for 15 s on 32 cores, in turn with 8d1fc2f4. That commit has the last two rows above already. The host was busy in the third pair.
+
+| | before | after |
+| --- | --- | --- |
+| µs a commit | 95, 87, 86 | 84, 82, 83 |
+| the disk | 8.8, 5.6, 5.4 | 4.9, 5.1, 5.1 |
+| the scheduler and the reactor | 9.1, 9.6, 9.3 | 9.3, 9.1, 7.9 |
+| sending, receiving and the courier | 14.5, 12.9, 13.4 | 12.5, 13.0, 12.5 |
+| the voters | 2.0, 2.1, 1.8 | 1.9, 1.9, 1.7 |
+| east's median above the floor, in ms | 25, 19, 28 | 17, 18, 28 |
+| the worst p99 above it | 125, 31, 74 | 27, 38, 80 |
+
+**So these stages gain about 2 µs, of 30, and the waits show nothing.** The very first run paid 3.7 µs for a page cache that had never been touched, and 2 for such a heap.
+In the second pair the adjudicator also took 2.5 less, by its own choice of rounds. The syncs themselves took 2.3 before and after, so allocated room has shown its gain only in the bare program.
+
 ## What is left
+
+The disk's 5 µs are the segments' writes 0.8, the watermark's 0.9, both syncs 2.3, and the hand-over 1. About two thirds of the scheduler's 8 seem to be threads that Go wakes, and that mostly find nothing:
+one that has found work always wakes another to poll in its place. Only goroutines that wait in the kernel by themselves would avoid that, and those keep Go's monitor thread busy.
 
 A lab at 4,000 a second had these messages in a second, with about 185 entries:
 
