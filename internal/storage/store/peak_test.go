@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"flag"
 	"slices"
@@ -75,12 +76,12 @@ func BenchmarkPeak(b *testing.B) {
 	counters := CountersOf(f.writer.engine)
 	written := func() uint64 { return counters.Written.Load() + counters.Merged.Load() }
 	loaded := written()
-	measure("ns/fare", *peakCards*3/2, func(n int) {
-		card := f.random.IntN(*peakCards)
+	fare := func(card, n int) {
 		f.write(12, cards, card)
 		f.write(26, entries, card, n)
 		f.write(12, accounts, f.random.IntN(2000))
-	})
+	}
+	measure("ns/fare", *peakCards*3/2, func(n int) { fare(f.random.IntN(*peakCards), n) })
 	b.ReportMetric(float64(written()-loaded)/float64(*peakCards*3/2), "B/fare")
 	read := func(present bool, table keys.Table, columns ...int) {
 		f.keys = f.keys[:0]
@@ -91,18 +92,30 @@ func BenchmarkPeak(b *testing.B) {
 	const reads = 300_000
 	measure("ns/get", reads, func(int) { read(true, cards, f.random.IntN(*peakCards)) })
 	measure("ns/absent", reads, func(n int) { read(false, entries, f.random.IntN(*peakCards), -n-1) })
+	f.writes = f.writes[:0] // Their keys have been overwritten.
+	// Fares go on meanwhile, since reads bring about merges. Only the reads are timed, by the clock.
 	const fetched = 128
-	server, m := NewServer(f.env, f.Store), &getRequest{at: f.Frontier(), gets: make([]get, fetched)}
-	measure("ns/fetched", reads, func(n int) {
-		if m.gets[n%fetched] = (get{key: f.key(cards, f.random.IntN(*peakCards)), at: m.at}); n%fetched == fetched-1 {
-			server.Handle(cluster.Process{}, m)
-			f.env.Settle()
-			if reply := f.env.Take()[0].(*getReply); slices.ContainsFunc(reply.results, func(r result) bool { return r.value == nil }) {
-				b.Fatal("a card is missing")
-			}
-			f.keys = f.keys[:0]
+	server, m := NewServer(f.env, f.Store), &getRequest{gets: make([]get, fetched)}
+	var took []time.Duration
+	for n := range reads {
+		card := f.random.IntN(*peakCards)
+		m.gets[n%fetched].key = bytes.Clone(f.key(cards, f.random.IntN(*peakCards)))
+		if fare(card, *peakCards*2+n); n%fetched < fetched-1 {
+			continue
 		}
-	})
+		for i := range m.gets {
+			m.at, m.gets[i].at = f.Frontier(), f.Frontier()
+		}
+		began := time.Now()
+		server.Handle(cluster.Process{}, m)
+		f.env.Settle()
+		took = append(took, time.Since(began))
+		if reply := f.env.Take()[0].(*getReply); slices.ContainsFunc(reply.results, func(r result) bool { return r.value == nil }) {
+			b.Fatal("a card is missing")
+		}
+	}
+	slices.Sort(took)
+	b.ReportMetric(float64(took[len(took)/2])/fetched, "ns/fetched")
 	measure("ns/packed", 400*4096, func(n int) {
 		if span := (keys.Span{Table: cards, Narrow: true, Bucket: keys.Bucket(n / 4096)}); n%4096 == 0 {
 			f.pack(&Scan{Span: span, Buckets: span.Buckets(), Limit: 4096}, f.Frontier())
