@@ -14,7 +14,7 @@ const (
 	// A block has keysPerBlock at 16 bits each, and then lets about one absent key in 700 through.
 	blockBytes, keysPerBlock = 32, 16
 	// Nobody knows how large a table will be, so a filter grows by layers. Each is four times the last, or sixteen times up to smallLayer blocks.
-	firstLayer, smallLayer = 4, 4096
+	firstLayer, smallLayer = 4, 256 << 10
 	// A layer takes at most one part in largestPart of its filter's share of the memory, so that most keys stay when one is retired.
 	largestPart = 4
 	// An outline is allowed one part in outlinePart. Smaller layers have none, and are never retired.
