@@ -23,11 +23,20 @@ Stores already said "absent" from their filters, with no read of a block.
 | step | its own gain |
 | --- | --- |
 | A store is chosen once for all buckets that lie alike. A fetch's memory is used again, and its rows' cache misses are taken together. A table that is full pays for no scan | with a table of a tenth of the cards, 122,000 a second became 148,000, in one run each on a quiet machine |
-| The thread that lists a call notes what it lacks. The core had looked each key up again, in another processor's cache | those look-ups were 0.9 µs of the core. Not timed by itself |
-| A call whose rows have come is not listed and warmed again, on one thread | that was 1.2 of the 3.5 µs that a miss added to 7.7, in a profile on a busy machine. Not timed by itself |
+| A call that lacked a listed key was set aside after its waves, and later ran with none | replaced by the next row. Its lines had left the cache by then, so it paid for them twice |
+| **Calls are screened** ([screen.go](../internal/adjudicator/screen.go)): only the listed keys that have been missing are looked up, and a call that lacks one is run once, when it has come. A fetched row takes one probe | in `BenchmarkMisses`, side by side, a cold call's best turn took 3.2 µs where it had taken 4.1, beside 2.2 when warm. So **what a miss adds fell from 1.9 µs to 1.0** |
+| Under load a fetch gathers calls for up to 2 ms | in labs at 20,000 a second, sending fell from 1.2 µs a commit to 0.7 at most, in one profile each |
+| An eviction takes both lines of its slot together | from 5.9% of a cold thread to 4.8. A loop with no branch had gained nothing alone |
+| A filter's layers grow sixteenfold up to 8 MiB, so a large one has seven and not nine | 12% of a look-up and an insert, warm too, in `BenchmarkFilter` twice side by side. A table of 0.2 to 1.4 million new keys has 6 MiB more |
+
+Only a run in vain pays for screening, and only if all that it missed was listed. So a key that is listed and never read cannot keep calls waiting, and calls whose keys rise take no more fetches than before.
+Of what is left, a quarter is the second listing, a quarter the row's place and the eviction, and the rest the look-up, the set of wanted keys and the stores' client. To encode a fetch took 0.15 µs a call on a busy machine, so no other goroutine was given it.
 
 **Sorted batches in the stores lost.** Each run was probed for 64 keys together, in three steps with prefetching. `BenchmarkPeak -cards 5000000`, once on a busy machine, gave 4.9 µs for an absent key against 5.0, and 10.6 for a row against 12.4.
 The commit "Read a batch of keys in order, one run after another" has it, and the next takes it out. With 8 million cards an absent key took 21 µs, mostly in filters that were not screened together. That happens beyond 32 runs.
+
+**They lost again,** with 32 keys taken together through every step, from the summaries to the blocks' restarts, in 230 lines. Taking turns in one process, a row took 5.8 µs against 7.2 with 1.5 million cards, and 7.7 against 8.8 with 5 million.
+Taking turns in a lab's nodes, both ways took the same. Misses seem hardly to overlap on these virtual machines, probably since each also walks two levels of page tables.
 
 **The valve stays.** A miss still costs the thread as much as several rows that it has. Gateways would otherwise send it reads of a cold table until it was full.
 
@@ -49,7 +58,18 @@ Five planted bugs in this are each caught by random seeds, within the first 42 f
 ## Rows in bulk
 
 A page is one block of bytes, read past the store's cache. Eight are under way. The thread takes them in three quarters of the time that its other work leaves, times [the budget's share](background-work.md).
-On a busy machine a row took a store 165 ns, and the table 250. A scan that is past its middle is ended whether or not misses pay for it, so *warm* means that it has.
+A scan that is past its middle is ended whether or not misses pay for it, so *warm* means that it has.
+
+| step | its own gain |
+| --- | --- |
+| A new row takes one probe, where it took three, and the table's room is looked at once for each segment | 116 ns a row against 167 in `BenchmarkPreload`, once on a quiet machine |
+| A turn takes all the pages that have fallen due. It took one, and a thread that is behind has turns of up to 10 ms, which allows 400,000 rows a second | not timed by itself |
+| both, and a page is unpacked with no Codec | a million rows a second where there were 500,000 (`bench/warmth`, once each, with a million cards and all nine nodes on four busy cores) |
+
+| tried | why it was left out |
+| --- | --- |
+| prefetching the slot of the 16th row ahead, or warming 32 rows at a time | no gain in six and four pairs. The prefetch waits as long as the load did |
+| an index that grows at half full | 12% of a row's time, for up to twice the index's memory |
 
 ## At peak
 
@@ -64,7 +84,16 @@ Nine nodes on 32 cores, at 150,000 a second with 3 million cards, in single audi
 
 Those p99 are above the floor. **The aim of 1.5 times the CPU is met, at about 1.2. But no run with misses was on target.** In the earlier ones the adjudicator's own thread was full.
 
-With 60 million cards at 150,000 a second, once each and with no audit:
+With screening, two runs each in turn with 63ebde95 gave these. The later tree also answered reads outside the log. In both, most calls ran in [rounds](rounds.md).
+
+| a tenth | committed | µs a commit | of which the adjudicator, and the stores' reads | worst p99 above the floor |
+| --- | --- | --- | --- | --- |
+| before | 146,000 on a busy host; held | 115; 111 | 12.5, 9.2; 10.9, 8.7 | 1,183; 59 |
+| after | held; held | 104; 105 | 9.4, 7.7; 8.3, 8.1 | 53; 60 |
+
+**So it is held, and still not on target.** Nor was 63ebde95 when warm, at 98 µs.
+
+With 60 million cards at 150,000 a second, before screening and the cheaper rows, once each and with no audit:
 
 | | |
 | --- | --- |
@@ -72,7 +101,7 @@ With 60 million cards at 150,000 a second, once each and with no audit:
 | an heir is restarted | Commits did not notice |
 | how fast either table filled | **About 400,000 rows a second, which makes two and a half minutes. The aim of 30 s is missed.** That is about what the budget's least share allows, so we suspect that it stayed there. We did not read it |
 
-With 500,000 cards at 50,000 a second, after a start of all nodes, the adjudicator's misses ended within 3 s and its heirs were warm in 3 to 4. That was so with 3 million old entries and with 30 million, in one audited run each (`WARMTH=1 bench/old`).
+With 500,000 cards at 50,000 a second, after a start of all nodes, the adjudicator's misses ended within 3 s and its heirs were warm in 3 to 4. That was so with 3 million old entries and with 30 million, in one audited run each.
 
 ## Why tables filled slowly
 
@@ -87,6 +116,7 @@ So no floor would give the 2 million that 30 s ask for.
 
 ## Wrong guesses
 
+- That a call whose rows have just come needs no warming.
 - That a key's bucket shows where its first column ends. One other part in 256 has the same hash, and each such false tail took a range, until the true ones were joined. Those keys now go by what the others have shown.
 - That closing only as many gaps as needed is best. Counters skip, so thousands of ranges stayed, and searching them took 5% of the deciding thread.
 - That 256 ranges a file would do. They tell only 190 senders apart.
@@ -94,6 +124,8 @@ So no floor would give the 2 million that 30 s ask for.
 
 ## What is left
 
-- A miss is still paid on the deciding thread, which has little to spare at peak.
+- A miss still takes the deciding thread 1 µs, and the stores' reads take 8 µs a commit, of which 2 are in their layers in memory.
+- **To warm 60 million rows in 30 s is probably still missed, and was not measured.** A row takes the thread 0.12 µs, mostly in waiting for its slot. That is 7 s of the thread: 30 s at a quarter of it, and a minute at its floor of an eighth.
+  Only rows that another thread indexes, beside the table, would take much less.
 - A store's filters take 10 bits a key. Once they outgrow its cache, each absent key reads a filter of each run from the files. That was not measured.
 - Outlines add to each row that a merge writes: 57 ns in `BenchmarkAdd`, with keys in no order on a busy machine. Their share of a merge was not measured.
