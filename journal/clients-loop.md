@@ -46,6 +46,26 @@ Three more such runs of 6 s, with `--profile`, took 261, 218 and 216 µs at `547
 
 The two system calls alone are over twice what we had reckoned. On a busy machine, the loop's own code had no hot spot: it was mostly first touches of a connection's memory.
 
+## The memory of a call
+
+A connection is idle for a round trip between its request and its answer, so all of its memory has left the cache both times. These are µs of the stage `loop` in `bench/stages`, with [groups](cost-of-a-fare.md) on both sides.
+
+| change | where | before | after |
+| --- | --- | --- | --- |
+| each step asks for only its own memory, which a session has in one piece, and does not wait for it; a group shares its clocks | 11,000 a second, side by side on four busy cores | 10.1, 10.7 | 7.6, 8.6 |
+| *dropped:* asking for the keys inside `crypto/tls`, which reflection can find | the same, with `--secure` | 13.8, 13.1 | 13.3, 13.3 |
+
+**The prefetches had waited for their own memory.** To take a field's address, Go tests the struct's pointer by reading through it. Those reads were the hottest instructions of the loop. `prefetch.Unread` compares the pointer first.
+To ask for memory took 2.6 µs a commit, about 1.5 with fewer lines, and about 1 without those reads. In a small program a line cost 10 to 15 ns, and a page 30 to 90.
+
+**The aim of 3 µs is missed.** What is left is flat: no function has over 0.4 µs, and a round brings a loop only about 15 calls, for which its code is cold too. To halve it, a call would have to pass neither session,
+and need a second version of all that follows a request to its fate.
+
+**Clients' sockets are not cheaper.** Each request has one read and one write, and 5 µs of the read are a bare ACK. The stage `client_read` varies between 5 and 11 µs with the same code, and is lowest in runs that are behind.
+We think that the kernel then sends that ACK by a timer, or as the request arrives, which on loopback is in the generator's time. So a low figure there is no gain.
+
+Loops could share one message a round. A round costs its sender 26 µs, so by arithmetic that would save under 2 µs a commit at peak, and add up to 2 ms of waiting. It was not built.
+
 ## What lost, or was left
 
 - **Deleting the pacer.** With every attempt at the gateway, a commit then takes 411, 421 and 405 µs, against 304, 295 and 263. `caps` at 8,000 a second, which is

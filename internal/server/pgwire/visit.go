@@ -13,7 +13,7 @@ import (
 
 // A read or a write of a socket runs so much of the kernel that it leaves none of our code in the processor's nearest cache, or in its
 // predictors. So a loop takes a group of connections through each step together: all reads, then all calls; all replies, then all writes.
-// The memory of the next group is fetched meanwhile, a little before each system call. See journal/clients-loop.md.
+// The memory of the next group is fetched meanwhile, a little before each system call. See journal/cost-of-a-fare.md.
 
 // groupSize connections are served together.
 const groupSize = 16
