@@ -4,11 +4,13 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
-	"syscall"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"tidewater/internal/base/actor/actortest"
 	"tidewater/internal/base/clock"
@@ -54,7 +56,7 @@ func (f *fareFeeds) next() *commitlog.Feed {
 }
 
 // BenchmarkFeeds gives one node the feeds of peak, and has it keep two thirds of the buckets. Its figures are the CPU of a
-// commit: to apply it, to write it with its layer, and to merge it.
+// commit: to apply it, to write it with its layer, and to merge it, which includes the collector.
 func BenchmarkFeeds(b *testing.B) {
 	defer poison.Set(false)()
 	engine, err := store.OpenEngine(vfs.Default, b.TempDir(), 512<<20, slog.New(slog.DiscardHandler))
@@ -62,6 +64,7 @@ func BenchmarkFeeds(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer engine.Close()
+	engine.SetFormat(wire.Format12)
 	env := actortest.NewEnv(b)
 	s, err := store.Open(env, engine, time.Hour)
 	if err != nil {
@@ -80,17 +83,21 @@ func BenchmarkFeeds(b *testing.B) {
 
 	feeds := fareFeeds{random: rand.New(rand.NewPCG(1, 2))}
 	var making, applying, writing time.Duration
-	began, last := processTime(), time.Now()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	began, last := processTime(), threadTime()
 	lap := func(sum *time.Duration) {
-		now := time.Now()
-		*sum, last = *sum+now.Sub(last), now
+		now := threadTime()
+		*sum, last = *sum+now-last, now
 	}
+	var turns []time.Duration
 	for b.Loop() {
 		m := feeds.next()
 		env.Time += feedEvery
 		lap(&making)
 		f.receive(f.sources[0], "", m)
 		f.advance()
+		turns = append(turns, threadTime()-last)
 		lap(&applying)
 		s.Tend(&cluster.View{})
 		env.Settle()
@@ -100,13 +107,18 @@ func BenchmarkFeeds(b *testing.B) {
 	for last := began; processTime()-last > 20*time.Millisecond; time.Sleep(time.Second) {
 		last = processTime()
 	}
+	slices.Sort(turns)
+	b.ReportMetric(float64(turns[len(turns)*9995/10000].Microseconds()), "µs/slow-turn")
 	b.ReportMetric(float64(applying)/float64(feeds.fares), "ns/applied")
 	b.ReportMetric(float64(writing)/float64(feeds.fares), "ns/written")
 	b.ReportMetric(float64(processTime()-began-making-applying-writing)/float64(feeds.fares), "ns/merged")
 }
 
-func processTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for a bad argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+func processTime() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
+func threadTime() time.Duration  { return readClock(unix.CLOCK_THREAD_CPUTIME_ID) }
+
+func readClock(id int32) time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(id, &now) // It fails only for a bad argument.
+	return time.Duration(now.Nano())
 }

@@ -106,6 +106,9 @@ func (m *memtable) settle() {
 		if p == nil || p.id != recent.PartitionOf(a.bucket, a.table) {
 			p = m.partitionFor(a.bucket, a.table)
 		}
+		if len(p.marks) == cap(p.marks) {
+			p.grow()
+		}
 		// The processor foresees only a few streams of writes, and here are hundreds.
 		if p.marks = append(p.marks, a.mark); len(p.marks)+marksAhead < cap(p.marks) {
 			prefetch.Line(&p.marks[:cap(p.marks)][len(p.marks)+marksAhead])

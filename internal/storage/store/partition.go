@@ -29,7 +29,8 @@ type partition struct {
 	records *records
 	// marks has one for each record. Those before sorted are in the order of their keys and then their versions,
 	// and the tail is in the order of arrival.
-	marks []mark
+	marks    []mark
+	expected int
 
 	// mu is for readers, since one of them sorts the tail once they have spent as much on looking through it.
 	mu             sync.Mutex
@@ -76,13 +77,19 @@ func (m mark) compare(other mark) int {
 	return cmp.Compare(m.low, other.low)
 }
 
+// newPartition makes room for only the first of the marks that it expects, and each bucket for another part of them.
+// If all took theirs at once, commits would wait some milliseconds for that memory at the start of each layer.
 func newPartition(id recent.Partition, records *records, like *partition) *partition {
 	p := &partition{id: id, records: records}
 	if like != nil {
-		p.marks = make([]mark, 0, len(like.marks)*5/4)
+		p.expected = len(like.marks) * 5 / 4
+		p.marks = make([]mark, 0, p.expected*int(keys.Bucket(id)%32)/128)
 	}
 	return p
 }
+
+// grow makes room for another mark.
+func (p *partition) grow() { p.marks = slices.Grow(p.marks, max(p.expected-len(p.marks), 1)) }
 
 func (p *partition) version(m mark) clock.Timestamp {
 	version, _ := parseValue(p.records.from(m.at).stored())
