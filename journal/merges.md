@@ -67,6 +67,4 @@ and five times more with 170 GB. Cards stop at the tier that holds them all, and
 - Reads do not go round the store that is in turn. They would lose its cache every nine seconds.
 - In a site of eight a turn is an eighth of the time. With the load that each node has at peak, merges then keep up only above half of the budget, or with about 30 runs. That is by arithmetic.
 - A node that is rebuilt writes each row about five times, since it gets sixteen buckets at once in chunks of 64 KiB and more.
-- A layer is at most 16 MiB, which is a second of peak. Four times that would spare two thirds of a tier, and leave memory for eight old snapshots in place of 32.
-- Each key's first column is found by up to five hashes, which is a tenth of writing a layer.
 - Whether the failure of minute 25 has gone is not shown. `bench/machines record` keeps what such a run needs.

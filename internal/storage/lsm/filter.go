@@ -18,23 +18,17 @@ func lineOf(filter []byte, hash uint64) *[lineBytes]byte {
 	return (*[lineBytes]byte)(filter[hash>>(9*probes)*uint64(len(filter)/lineBytes)>>spareBits*lineBytes:])
 }
 
-// makeFilter builds one in buf. The probes are spelt out, since a loop over them takes twice as long.
+// makeFilter builds one in buf.
 func makeFilter(buf []byte, hashes []uint64) []byte {
 	filter := append(buf[:0], make([]byte, (len(hashes)*bitsPerKey/8/lineBytes+1)*lineBytes)...)
 	for _, hash := range hashes {
 		line := lineOf(filter, hash)
-		setBit(line, hash)
-		setBit(line, hash>>9)
-		setBit(line, hash>>18)
-		setBit(line, hash>>27)
-		setBit(line, hash>>36)
+		for range probes {
+			line[hash>>3%lineBytes] |= 1 << (hash % 8)
+			hash >>= 9
+		}
 	}
 	return filter
-}
-
-func setBit(line *[lineBytes]byte, bit uint64) {
-	word := line[bit>>6%8*8:]
-	le.PutUint64(word, le.Uint64(word)|1<<(bit%64))
 }
 
 func lineLacks(line *[lineBytes]byte, hash uint64) bool {

@@ -12,9 +12,20 @@ const (
 	layerAge     = time.Second
 	idleLayerAge = 10 * time.Second
 	layerBytes   = 16 << 20
-	// A long layer has longLayer times the age or the bytes. One of less than busyBytes would gain next to nothing by that.
-	longLayer, busyBytes = 3, 1 << 20
+	// A long layer has from leastLong to mostLong times the age or the bytes, by chance, or all stores would write theirs at the same moment.
+	leastLong, mostLong = 2.5, 3.5
+	// One of less than busyBytes would gain next to nothing by that.
+	busyBytes = 1 << 20
 )
+
+// reviewLength sets that of the open layer.
+func (s *Store) reviewLength(view *cluster.View) {
+	if l := s.open(); !s.mayBeLong(view) {
+		l.longer = 0
+	} else if l.longer == 0 {
+		l.longer = leastLong - 1 + (mostLong-leastLong)*s.env.Rand().Float64()
+	}
+}
 
 // mayBeLong reports whether the open layer may go on beyond the usual length.
 func (s *Store) mayBeLong(view *cluster.View) bool {
@@ -30,10 +41,5 @@ func (s *Store) mayBeLong(view *cluster.View) bool {
 	return true
 }
 
-// length returns how many times the usual age and bytes the layer may have.
-func (l *layer) length() int {
-	if l.long {
-		return longLayer
-	}
-	return 1
-}
+func (l *layer) mostAge() time.Duration { return time.Duration((1 + l.longer) * float64(layerAge)) }
+func (l *layer) mostBytes() int         { return int((1 + l.longer) * layerBytes) }

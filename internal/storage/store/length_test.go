@@ -20,13 +20,13 @@ func TestLayerIsLongOnlyIfNobodyPaysForThat(t *testing.T) {
 		size         int
 		scans, drops bool
 		pinned       bool
-		want         time.Duration
+		long         bool
 	}{
-		"busy":    {size: busyBytes, want: longLayer * layerAge},
-		"light":   {size: 10, want: layerAge},
-		"scanned": {size: busyBytes, scans: true, want: layerAge},
-		"pinned":  {size: busyBytes, pinned: true, want: layerAge},
-		"drops":   {size: busyBytes, drops: true, want: layerAge},
+		"busy":    {size: busyBytes, long: true},
+		"light":   {size: 10},
+		"scanned": {size: busyBytes, scans: true},
+		"pinned":  {size: busyBytes, pinned: true},
+		"drops":   {size: busyBytes, drops: true},
 	} {
 		r, status := newRig(t), &cluster.Status{}
 		view := &cluster.View{Peers: []cluster.Peer{{Status: status}}}
@@ -46,7 +46,8 @@ func TestLayerIsLongOnlyIfNobodyPaysForThat(t *testing.T) {
 				r.Scan(&Scan{Span: keys.Span{Table: testTable}, Buckets: keys.All, Limit: 10}, at)
 			}
 		}
-		if r.env.Settle(); l.closed-l.opened != c.want+step {
+		r.env.Settle()
+		if length := float64(l.closed-l.opened-step/2) / float64(layerAge); length < 1 || length > mostLong+0.1 || c.long != (length > leastLong-0.1) {
 			t.Errorf("%s: the layer lasted %v", name, l.closed-l.opened)
 		}
 	}

@@ -64,7 +64,7 @@ func (m *memtable) successor() *memtable {
 	next.arrivals, m.arrivals = m.arrivals, nil
 	m.settling.Unlock()
 	// A larger one came from a single commit, and says nothing about the next.
-	if m.before = nil; m.size < (longLayer+1)*layerBytes {
+	if m.before = nil; m.size < (mostLong+1)*layerBytes {
 		next.before = m.partitions
 	}
 	return next

@@ -1,7 +1,7 @@
 // Package store keeps a node's share of its site's copy of the rows, and reads them at any recent
 // timestamp.
 //
-// Time is cut into layers of about a second. A layer is a snapshot of the Engine at its start, plus
+// Time is cut into layers of a second or a few. A layer is a snapshot of the Engine at its start, plus
 // the writes since then in memory. When a layer ends, the newest version of each key goes to the
 // Engine under the plain key. So a row that is written a thousand times a second costs one write, a
 // read is one point look-up, and old versions go away in compaction once no layer's snapshot holds
@@ -52,8 +52,9 @@ type layer struct {
 	// abandoned is the stages that were. link, if not nil, is the large commit that comes just after its end.
 	abandoned []staged.ID
 	link      *link
-	// staged says that it has some commit of a stage, and long what mayBeLong last did.
-	staged, long   bool
+	// staged says that it has some commit of a stage, and longer by how many usual lengths it may go on beyond the first.
+	staged         bool
+	longer         float64
 	opened, closed time.Duration
 }
 
@@ -247,7 +248,7 @@ func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.T
 		s.Gathered.Add(1)
 	}
 	s.mu.Unlock()
-	if l.link != nil || l.writes.Size() > l.length()*layerBytes && s.Steady() {
+	if l.link != nil || l.writes.Size() > l.mostBytes() && s.Steady() {
 		s.cut(through, l.held)
 	}
 }
@@ -360,8 +361,8 @@ func (s *Store) Tend(view *cluster.View) {
 	l, now := s.open(), s.env.Now()
 	s.tendStages(view, now)
 	changed := l.writes.Size() > 0 || len(l.abandoned) > 0 || s.written.links() > 0
-	l.long = s.mayBeLong(view)
-	busy := changed && now > l.opened+time.Duration(l.length())*layerAge || len(s.copied) > 0 && now > l.opened+copyPace
+	s.reviewLength(view)
+	busy := changed && now > l.opened+l.mostAge() || len(s.copied) > 0 && now > l.opened+copyPace
 	// FlushSoon could not cut a layer if it came during an exchange of Engines.
 	awaited := l.start < s.flushThrough
 	idleAge := idleLayerAge
