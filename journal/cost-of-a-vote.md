@@ -14,22 +14,20 @@ A bare program made each kind of write in turn, with entries of 69 KB, on a busy
 | | µs of CPU | µs of waiting | switches of threads |
 | --- | --- | --- | --- |
 | the entries, through io_uring | 341, 330 | 771, 802 | 7.7 |
-| on a thread of `base/syncer` | 292, 283 | 668, 697 | 6.2 |
-| **that, with room allocated ahead** | **243, 231** | **595, 585** | 5.6 |
+| **on a thread of `base/syncer`** | **292, 283** | **668, 697** | 6.2 |
 | the watermark, through io_uring | 246, 220 | 574, 551 | 7.7 |
 | **on a thread** | **192, 183** | **490, 501** | 5.6 |
 
-So a vote takes 425 µs of CPU in place of 570, and waits 1.1 ms in place of 1.35. A commit waits for two in a row.
+So a vote takes 475 µs of CPU in place of 570, and waits 1.2 ms in place of 1.35. A commit waits for two in a row.
 
 io_uring's worker hands each request of a chain back to the thread that made it, which Go has by then put to sleep. A syncer is a goroutine that never returns from one call of C.
 It reads its jobs from a pipe and writes their ends to another, which the reactor watches. So Go's monitor thread never sees a system call begin.
 
-Room is allocated without a change of the file's length, by which a start knows a torn write. A segment has it from 1 MiB on, and never more than its own size or 4 MiB.
+These were timed in the same way, but without the hand-over. The present writes then take 200 to 217 µs, and 117 to 124.
 
-These were timed in the same way, but without the hand-over. The present writes then take 173 to 193 µs, and 117 to 124.
-
-| not built | µs of CPU | why not |
+| not kept | µs of CPU | why not |
 | --- | --- | --- |
+| room allocated ahead, with the file's length unchanged | 173, 193 | built, and taken out. In the real writer, taking turns, an append took 269 to 331 µs without it, 266 to 331 with a whole segment's, and 256 to 343 with 4 MiB at a time |
 | filled segments | 149, 161 | filling doubles the bytes written. A segment that is used again has old records whose checksums hold, and neither has a length that tells anything |
 | filled segments, written directly | 104, 110 | that too, and a voter that catches up would have the commit path's thread read the disk |
 | the watermark through the page cache | 98, 106 | where the kernel's pages are larger than 4 KiB, some file systems would write all four slots |
@@ -65,7 +63,7 @@ The adjudicator's machine thus has two copies of each entry on its link, both go
 | the worst p99 above it | 125, 31, 74 | 27, 38, 80 |
 
 **So these stages gain about 2 µs, of 30, and the waits show nothing.** The very first run paid 3.7 µs for a page cache that had never been touched, and 2 for such a heap.
-In the second pair the adjudicator also took 2.5 less, by its own choice of rounds. The syncs themselves took 2.3 before and after, so allocated room has shown its gain only in the bare program.
+In the second pair the adjudicator also took 2.5 less, by its own choice of rounds. The runs after the change also allocated room ahead, and their syncs took 2.3 to 2.5 against 2.1 to 2.3.
 
 ## What is left
 
@@ -93,6 +91,6 @@ Of the CPU of sending and receiving, half is in the kernel. No function of ours 
 
 ## Wrong guesses
 
-- That a chain of io_uring runs on one worker from end to end. It was built to spare wake-ups, and had eight for each write where a thread has under six.
+- That a chain of io_uring runs on one worker from end to end. It was built to spare wake-ups, and had nearly eight for each write where a thread has six.
 - That only a site's third voter is fed by another. Chance decided the races between two that are equally prompt, and the winner stayed for half a second.
 - That frames in buffers that are used again would gain much. With entries padded to their size at peak, new memory for frames was 7% of this work, and entries point into it for seconds.

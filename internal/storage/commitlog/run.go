@@ -25,8 +25,6 @@ const (
 	cachedEntries = 4096
 	// quickWrite bounds the entries that the core makes into records itself.
 	quickWrite = 1 << 20
-	// A segment of leastReserved has room allocated for as much again, up to mostReserved at a time.
-	leastReserved, mostReserved = 1 << 20, 4 << 20
 )
 
 // ErrDisk reports a segment that cannot be synced, opened or read to its end. To go on without it would be to deny its commits.
@@ -74,12 +72,10 @@ func (d Disk) layout() layout {
 
 // segmentLimit is SegmentBytes, or less if the logs could not otherwise be trimmed to what the disk has room for.
 func (d Disk) segmentLimit() int64 {
-	if d.logs != nil {
-		if most := d.logs.maxBytes(); most < d.logs.retention.Bytes {
-			return min(d.SegmentBytes, most/4)
-		}
+	if d.logs == nil || d.logs.maxBytes() >= d.logs.retention.Bytes {
+		return d.SegmentBytes
 	}
-	return d.SegmentBytes
+	return min(d.SegmentBytes, d.logs.maxBytes()/4)
 }
 
 // place is where an entry lies in its segment's file.
@@ -208,8 +204,8 @@ func readEntries(fs vfs.FS, path string, places []place, maxBytes int) (entries 
 
 // append makes entries durable, and then calls done. One append runs at a time, and one that fails never ends.
 func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
-	s, header, limit := f.appending, []byte(nil), f.disk.segmentLimit()
-	if s == nil || s.size >= limit {
+	s, header := f.appending, []byte(nil)
+	if s == nil || s.size >= f.disk.segmentLimit() {
 		layout := f.disk.layout()
 		s = &segment{segmentHeader: segmentHeader{layout.stamp(), f.name, f.next(), f.closed(), durable, f.disk.owner()}}
 		s.path, header = f.disk.FS.PathJoin(f.disk.Dir, s.fileName(f.files)), wire.Append(nil, &s.segmentHeader)
@@ -229,21 +225,6 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 		f.shrinkCache(len(entries), cachedBytes)
 		f.writingSince = 0
 		done()
-	})
-	f.reserve(s, s.size+int64(totalSize(entries)), limit)
-}
-
-// reserve allocates room after the write that has just begun, if that ends beyond the last. Each sync would otherwise have
-// to allocate its own blocks, and write that down. The file keeps its length, by which a start knows a torn write.
-func (f *run) reserve(s *segment, end, limit int64) {
-	if end < max(s.reserved, leastReserved) || end >= limit {
-		return
-	}
-	length := min(end, mostReserved, limit-end)
-	s.reserved = end + length
-	f.writeInLane(nil, func() error {
-		_ = f.writer.file.Preallocate(f.writer.layout.base()+end, length) // Without it, writes are only slower.
-		return nil
 	})
 }
 

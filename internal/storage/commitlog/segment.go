@@ -49,8 +49,8 @@ func (h *segmentHeader) Fields(c *wire.Codec) {
 type segment struct {
 	segmentHeader
 	path string
-	// size leaves out the slots. reserved is how far this process has had room allocated.
-	size, reserved int64
+	// size leaves out the slots.
+	size int64
 	// mark is the one that was found at the start, or nil. headerAt is where the header lies, as far as is known.
 	mark     *mark
 	headerAt int
