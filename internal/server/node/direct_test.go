@@ -18,8 +18,15 @@ import (
 // obeyer is a core whose messages are functions.
 type obeyer struct{}
 
-func (obeyer) Handle(_ cluster.Process, message any) { message.(func())() }
-func (obeyer) Flush() time.Duration                  { return time.Hour }
+func (obeyer) Flush() time.Duration { return time.Hour }
+
+func (obeyer) Handle(_ cluster.Process, message any) {
+	if sent, ok := message.(obeyed); ok {
+		sent()
+	} else {
+		message.(func())()
+	}
+}
 
 func startObeyers(t *testing.T) *machinery {
 	board := cluster.NewBoard(cluster.Process{Node: "east"}, clock.System())

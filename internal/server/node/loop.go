@@ -248,11 +248,31 @@ func (l *loop) Logger() *slog.Logger { return l.logger }
 func (l *loop) Crash(err error)      { l.crash(err) }
 
 func (l *loop) Send(to cluster.NodeID, part actor.Part, message wire.Value) {
-	if to == l.board.Self.Node {
+	switch {
+	case to == l.board.Self.Node:
 		l.Post(part, message)
-	} else {
+	case l.part == actor.Adjudicator && l.runsApart() && l.loops[actor.CommitLog].sendsAlong(to, part, message):
+	default:
 		l.outbox.send(l.mesh, to, part, message)
 	}
+}
+
+func (l *loop) runsApart() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.apart
+}
+
+// sendsAlong has the core send another's message with its own, if it is awake anyway, and reports whether it will. A busy adjudicator
+// answers every gateway's reads as it gives the log an entry, and one message takes as long to send as four calls do to decide.
+func (l *loop) sendsAlong(to cluster.NodeID, part actor.Part, message wire.Value) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	awake := l.taken || len(l.inbox) > 0
+	if awake {
+		l.add(mail{message: finished(func() { l.Send(to, part, message) })}, unbounded)
+	}
+	return awake
 }
 
 func (l *loop) Post(part actor.Part, event any) {
