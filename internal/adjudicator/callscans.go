@@ -47,6 +47,10 @@ func (th *thread) scanRows(q *store.Scan, copies *recent.Arena) (page store.Page
 
 // Scan implements Source.
 func (s *callSource) Scan(q *store.Scan, filter []byte) store.Page {
+	if len(s.missing) > 0 && filter != nil && len(q.Span.Start)+len(q.Span.End) == 0 {
+		// The run is void, and a row that only seems absent may be why it searches a whole table, as for the children of a lost parent.
+		return store.Page{}
+	}
 	w := s.th.useRange(q, filter)
 	if w == nil && filter != nil {
 		w = s.th.useRange(q, nil)
