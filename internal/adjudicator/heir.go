@@ -268,7 +268,7 @@ func (r *resident) sampleWrites(c *commitlog.Commit) {
 		return
 	}
 	r.skip = r.oneIn - 1
-	for _, w := range c.Writes[:min(len(c.Writes), smallTxn)] {
+	for _, w := range smallWrites(c) {
 		if table := w.Key.Table(); c.Reruns > 0 && table >= keys.FirstUserTable && r.inUse[table] && r.Keeps(w.Key) {
 			wanted := purpose{rowtable.FilterID{Table: table}, w.Op == keys.Insert}
 			if _, known := r.Peek(w.Key); !known && (wanted.forFilter && r.FilterGains(wanted.FilterID, w.Key) || !wanted.forFilter && r.HasRoom()) {

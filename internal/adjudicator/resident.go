@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
@@ -68,9 +67,8 @@ type resident struct {
 	checked bool
 
 	// These are reused from one entry of the log to the next.
-	commits [maxBatch]commitlog.Commit
-	hashes  []uint64
-	lines   prefetch.Queue
+	commits  [maxBatch]commitlog.Commit
+	foreseen rowtable.Foreseen
 }
 
 func (a *Adjudicator) beginRows(epoch cluster.EpochNumber, generation uint64, at clock.Timestamp) {
@@ -145,14 +143,16 @@ func (r *resident) applyEntries(entries []commitlog.Entry, through clock.Timesta
 			if in.Err() != nil {
 				return false
 			}
-			hashes := r.hashes
+			hashes, places := r.foreseen.Hashes, r.foreseen.Places
 			for i := range commits {
-				c, own := &commits[i], hashes[:min(len(commits[i].Writes), smallTxn)]
-				if hashes = hashes[len(own):]; len(own) < len(c.Writes) {
-					own = nil
+				c := &commits[i]
+				n := len(smallWrites(c))
+				ownHashes, ownPlaces := hashes[:n], places[:n]
+				if hashes, places = hashes[n:], places[n:]; n < len(c.Writes) {
+					ownHashes = nil
 				}
 				if r.Through() < c.Timestamp && c.Timestamp <= through {
-					if r.sampleWrites(c); !r.follow(c, own) {
+					if r.sampleWrites(c); !r.follow(c, ownHashes, ownPlaces) {
 						return false
 					}
 				}
@@ -165,8 +165,8 @@ func (r *resident) applyEntries(entries []commitlog.Entry, through clock.Timesta
 
 // decodeSome decodes the next commits, and takes the cache misses of their keys together. They last until the next call.
 func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
-	n, hashes := 0, r.hashes[:0]
-	for in.More() {
+	n := 0
+	for r.foreseen.Reset(); in.More() && n < len(r.commits); n++ {
 		c := &r.commits[n]
 		if cap(c.Writes) > smallTxn {
 			c.Writes = nil
@@ -174,23 +174,14 @@ func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
 		if c.Fields(in); in.Err() != nil {
 			return nil
 		}
-		for i := range min(len(c.Writes), smallTxn) {
-			hashes = append(hashes, c.Writes[i].Key.Hash())
-		}
-		if n++; n == len(r.commits) {
-			break
-		}
+		r.Foresee(&r.foreseen, smallWrites(c))
 	}
-	for i := range n {
-		for k := range min(len(r.commits[i].Writes), smallTxn) {
-			r.WarmInsert(&r.commits[i].Writes[k], &r.lines)
-		}
-	}
-	r.lines.Flush()
-	r.Warm(hashes)
-	r.hashes = hashes
+	r.SeekForeseen(&r.foreseen)
 	return r.commits[:n]
 }
+
+// smallWrites returns a commit's writes, or the first of them if they would not stay in the processor's cache.
+func smallWrites(c *commitlog.Commit) []keys.Write { return c.Writes[:min(len(c.Writes), smallTxn)] }
 
 // lookUp returns a key's newest value, if that is in memory. It lasts until the table is next changed.
 func (th *thread) lookUp(key keys.Key, hash uint64, hint keys.Place) (value []byte, known bool) {

@@ -266,13 +266,13 @@ func (t *term) sweepStages(now time.Duration) {
 }
 
 // follow shows a table of rows the next commit of a log. It reports false if that links pieces which the table has missed.
-func (r *resident) follow(c *commitlog.Commit, hashes []uint64) bool {
+func (r *resident) follow(c *commitlog.Commit, hashes []uint64, places []keys.Place) bool {
 	role := staged.RoleOf(c.Writes)
 	if role == staged.Stages {
 		r.stages.add(c, r.Table)
 		return true
 	}
-	if r.ApplyHashed(c.Writes, hashes, nil, c.Timestamp); role == staged.Ordinary {
+	if r.ApplyHashed(c.Writes, hashes, places, c.Timestamp); role == staged.Ordinary {
 		return true
 	}
 	s := r.stages.find(idOf(c.Writes))
