@@ -311,7 +311,7 @@ func (t *term) commitCall(c *call, result *Result, floor clock.Timestamp) {
 
 // sampleCall comes before the table of rows has a call's writes.
 func (t *term) sampleCall(c *call, writes []keys.Write) {
-	if t.Hot.picks(len(writes)) {
+	if t.Hot.picks(len(writes), t.last) {
 		t.Hot.note(t.rewritten(writes, c.Sent))
 	}
 }

@@ -385,7 +385,7 @@ func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []
 	if c.Commuted {
 		t.Counters.Commuted.Add(1)
 	}
-	if t.Hot.picks(len(x.items)) {
+	if t.Hot.picks(len(x.items), t.last) {
 		t.Hot.note(x.rewritten)
 	}
 	t.end(x, c.Timestamp, c.Writes)

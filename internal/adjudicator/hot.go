@@ -6,14 +6,16 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 )
 
 const (
-	hotSample = 64
-	hotSlots  = 64
+	// One commit in hotSample is looked at, but no more than one every hotEvery, since that takes as long as to decide it.
+	hotSample, hotEvery = 64, 2 * time.Millisecond
+	hotSlots            = 64
 	// Counts are halved after this many samples, so that the list follows the traffic.
 	hotWindow = 4096
 )
@@ -22,6 +24,8 @@ const (
 // look at: nothing in the protocol needs to know. Top is safe for concurrent use.
 type HotKeys struct {
 	commits uint64
+	// next is the timestamp before which none is sampled.
+	next clock.Timestamp
 
 	mu      sync.Mutex
 	slots   []HotKey
@@ -34,10 +38,13 @@ type HotKey struct {
 	Share float64
 }
 
-// picks counts a commit of so many keys, and reports whether it is one of the sample.
-func (h *HotKeys) picks(count int) bool {
-	h.commits++
-	return h.commits%hotSample == 0 && count <= smallTxn
+// picks counts a commit of so many keys at about a timestamp, and reports whether it is one of the sample.
+func (h *HotKeys) picks(count int, at clock.Timestamp) bool {
+	if h.commits++; h.commits%hotSample != 0 || count > smallTxn || at < h.next {
+		return false
+	}
+	h.next = at.Add(hotEvery)
+	return true
 }
 
 // rewritten yields the keys that the transaction writes, and that others wrote while it was on its way. No other can be very hot.
