@@ -61,7 +61,7 @@ So only one hot account stands out from the noise. Rounds were kept for that, an
 
 Eight threads decide 430,000 to 730,000 fares a second. In the best run listing took 0.07 µs, running 0.62, recording 0.56, and decoding and the rest 0.12.
 
-**The ledger was slower on four threads than on one, and we do not know why.** Its threads were at work for only half of each round, and an attempt took about twice as long as alone. On a shared machine the same load
+**The ledger was slower on four threads than on one,** most likely for [a reason that was not the threads](around-deciding.md). Its threads were at work for only half of each round, and an attempt took about twice as long as alone. On a shared machine the same load
 gave between 19 and 50 µs, with one build both 19 and 30. Those runs led to the judge below, which has not been timed on a quiet machine.
 
 Labs of nine nodes on that machine, once each and on a busy host, held none of their rates: `tenants` committed 193,000 a second of 200,000, at 68 µs; `ledger` 39,600 of 60,000, at 356; and TPC-C with ten warehouses 7,900 of 15,000, at 1,173. All passed their audits.
@@ -69,7 +69,7 @@ Labs of nine nodes on that machine, once each and on a busy host, held none of t
 ## When threads are used
 
 - **A node of up to four cores has one.** On nine such machines `peak` reached 121,000 to 131,000 a second with half of its calls in rounds, and 142,000 to 150,000 with none. The node's other threads were already waiting for processors.
-- Elsewhere they wake when one would be 70% busy, and rest unless the core's time for a call is a tenth under what it last was alone. Stretches estimated that from their own runs, which are dearer, and so could count a loss as a gain.
+- Elsewhere they wake when one would be [90% busy](around-deciding.md), and rest unless the core's time for a call is a tenth under what it last was alone. Stretches estimated that from their own runs, which are dearer, and so could count a loss as a gain.
 
 ## What each step gained
 

@@ -19,7 +19,7 @@
 // With one adjudicator and only one-message transactions, steps 2 and 3 find nothing to wait for.
 //
 // A call has had no attempt, and skips all but step 4 (calls.go, routines.go). It reads the table of rows (package rowtable, resident.go),
-// which loader.go fills, and which heir.go keeps warm at the likely successors. room.go says how many calls are wanted.
+// which loader.go fills, and which heir.go keeps warm at the likely successors. valve.go tells gateways whether calls find their rows.
 //
 // A lone adjudicator that is busy runs its calls on several threads, each with a range of buckets (round.go, thread.go, ranges.go).
 // Package order keeps their commits in one order.

@@ -21,7 +21,7 @@ func collectorIsMarking() bool { return writeBarrier.enabled }
 
 // makeWayForWoken follows the waking of a goroutine that commits wait for. Go queues that behind the caller, and leaves it to an idle
 // processor to steal it. But while the collector marks, every idle processor marks too, and looks only at the common queue. All of
-// a node's cores would then take turns on one. So the caller goes to that queue itself. See journal/deciding-thread.md.
+// a node's cores would then take turns on one. So the caller goes to that queue itself. See journal/around-deciding.md.
 func makeWayForWoken() {
 	if collectorIsMarking() {
 		runtime.Gosched()
