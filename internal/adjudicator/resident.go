@@ -166,7 +166,8 @@ func (r *resident) applyEntries(entries []commitlog.Entry, through clock.Timesta
 // decodeSome decodes the next commits, and takes the cache misses of their keys together. They last until the next call.
 func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
 	n := 0
-	for r.foreseen.Reset(); in.More() && n < len(r.commits); n++ {
+	r.foreseen.Reset()
+	for in.More() {
 		c := &r.commits[n]
 		if cap(c.Writes) > smallTxn {
 			c.Writes = nil
@@ -175,6 +176,9 @@ func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
 			return nil
 		}
 		r.Foresee(&r.foreseen, smallWrites(c))
+		if n++; n == len(r.commits) {
+			break
+		}
 	}
 	r.SeekForeseen(&r.foreseen)
 	return r.commits[:n]
