@@ -42,7 +42,12 @@ So rounds give fares little, and spinning gives them a twelfth more for a tenth 
 Rounds were judged against the second figure, and so seemed to gain a fifth.
 
 `ledger` at 45,000 a second, once each for 5 s on that machine, before its searches were mended: 36,900 a second at 323 µs with the stretches of 0.3.0, and 37,400 at 288 with rounds that do not spin.
-TPC-C with four threads on four busy cores took 104 and 79 µs a call with no spinning, and 80 and 77 with it. It was not timed against stretches.
+With four threads on four busy cores, TPC-C's 50 warehouses took 104 and 79 µs of the core for a call with no spinning, and 80 and 77 with it. The rest are in turn on those cores, where the core's times differ by less than their noise:
+
+| µs of the core, and of all threads | stretches | rounds |
+| --- | --- | --- |
+| `ledger` | 26 and 67; 33 and 68 | 32 and 53; 28 and 58 |
+| TPC-C, 10 warehouses | 168 and 199; 108 and 228 | 163 and 175; 124 and 195 |
 
 ## Tried, and left out
 
