@@ -2,7 +2,6 @@ package rowtable
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -147,52 +146,41 @@ func TestWalkLeavesOutLaterWrites(t *testing.T) {
 	}
 }
 
-// BenchmarkFare reads and updates one of ten million rows, and inserts another, in batches whose misses are taken together.
+// BenchmarkFare reads and updates one of many rows, and inserts another, in batches whose misses are taken together. The table is full.
 func BenchmarkFare(b *testing.B) {
-	const count, batch = 10_000_000, 64
-	table, value := New(0, 8<<30), make([]byte, 16)
-	for from := 0; from < count; from += 1000 {
-		var load []keys.Write
-		for n := range 1000 {
-			load = append(load, keys.Write{Op: keys.Insert, Key: keyOf(cards, from+n), Value: value})
+	const batch = 64
+	table, value, count := New(0, 1<<30), make([]byte, 10), 0
+	for page := make([]recent.Row, 1000); table.HasRoom(); table.Preload(page, 0) {
+		for i := range page {
+			page[i], count = recent.Row{Key: keyOf(cards, count), Value: value}, count+1
 		}
-		table.Apply(load, table.Through()+1)
 	}
-	loaded := table.Usage().Bytes
-	table.BeginFilter(FilterID{Table: entries})
-	table.ShowKeys(FilterID{Table: entries}, nil, table.Through(), keys.All)
-	var writes [2 * batch]keys.Write
-	var hashes [2 * batch]uint64
-	next := 0
-	for _, warmed := range []bool{true, false} {
-		b.Run(fmt.Sprintf("warmed=%v", warmed), func(b *testing.B) {
-			for done := 0; done < b.N; done += batch {
-				for i := range writes {
-					w, table, n := &writes[i], cards, rand.IntN(count)
-					if w.Op, w.Value = keys.Update, value; i%2 == 1 {
-						w.Op, table, n, next = keys.Insert, entries, next, next+1
-					}
-					var column [8]byte
-					binary.BigEndian.PutUint64(column[:], uint64(n))
-					w.Key = keys.Append(w.Key[:0], table, column[:])
-					hashes[i] = w.Key.Hash()
-				}
-				if warmed {
-					table.Warm(hashes[:])
-					for i := range writes {
-						table.WarmFilter(writes[i].Key, &table.lines)
-					}
-					table.lines.Flush()
-				}
-				for i := 0; i < len(writes); i += 2 {
-					table.Get(writes[i].Key, hashes[i])
-					table.Get(writes[i+1].Key, hashes[i+1])
-					table.Apply(writes[i:i+2], table.Through()+1)
-				}
-			}
-			b.ReportMetric(float64(loaded)/count, "B/row")
-		})
+	table.beginEmpty(entries)
+	var l keys.List
+	next := uint64(0)
+	decide := func() {
+		l.Reset()
+		for l.Room = 2 * batch; l.Room > 0; next++ {
+			l.Add(keyOf(cards, rand.IntN(count/2)), nil)
+			l.Add(bySenders(entries, next), nil)
+		}
+		l.Hash()
+		table.Seek(&l, 0, &table.lines)
+		for i := 0; i < len(l.Keys); i += 2 {
+			places := []keys.Place{l.Notes[i].Place, l.Notes[i+1].Place}
+			table.ValueAt(l.Keys[i], places[0])
+			table.GetAt(l.Keys[i+1], l.Hashes[i+1], places[1])
+			writes := []keys.Write{{Op: keys.Update, Key: l.Keys[i], Value: value}, {Op: keys.Insert, Key: l.Keys[i+1], Value: value}}
+			table.ApplyHashed(writes, l.Hashes[i:i+2], places, table.Through()+1)
+		}
 	}
+	for next < 4_000_000 {
+		decide()
+	}
+	for b.Loop() {
+		decide()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*batch), "ns/fare")
 }
 
 // BenchmarkPreload gives an empty table 20 million rows, a page at a time.
