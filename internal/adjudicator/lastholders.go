@@ -105,10 +105,19 @@ func (t *term) noteHolder(x *txn, at clock.Timestamp, wrote bool) {
 func (t *term) noteUnwrittenLocks(locks []lock.Lock, c *commitlog.Commit) {
 	const few = 64
 	for i := range locks {
-		if len(c.Writes) > few || !slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return bytes.Equal(w.Key, locks[i].Key) }) {
+		if len(c.Writes) > few || !isWritten(locks[i].Key, c.Writes) {
 			t.noteLocks(locks[i:i+1], c.Timestamp, c.Wrote)
 		}
 	}
+}
+
+func isWritten(key keys.Key, writes []keys.Write) bool {
+	for i := range writes {
+		if bytes.Equal(writes[i].Key, key) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *term) noteLocks(locks []lock.Lock, at clock.Timestamp, wrote bool) {

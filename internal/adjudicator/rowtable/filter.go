@@ -40,6 +40,8 @@ type filters struct {
 	added uint64
 	// some counts the filters by the low bits of their tables' ids, which spares most other keys the map.
 	some [256]uint16
+	// latest has, by those bits, the list that was last changed. That spares most of the rest the map.
+	latest [256][]*filter
 }
 
 // filter knows keys that have no row. Invariant: it has every key that has a row in a bucket that is complete.
@@ -94,6 +96,9 @@ func (f *filter) isIn(o *outline.Outline, key keys.Key) bool {
 func (s *filters) of(table keys.Table) []*filter {
 	if s.some[uint8(table)] == 0 {
 		return nil
+	}
+	if list := s.latest[uint8(table)]; len(list) > 0 && list[0].Table == table {
+		return list
 	}
 	return s.byTable[table]
 }
@@ -224,6 +229,7 @@ func (s *filters) drop(f *filter) {
 	if s.byTable[f.Table] = others; len(others) == 0 {
 		delete(s.byTable, f.Table)
 	}
+	s.latest[uint8(f.Table)] = others
 	s.some[uint8(f.Table)]--
 	s.count--
 }
@@ -244,6 +250,7 @@ func (t *Table) BeginFilter(id FilterID) {
 	if first.blocks != nil {
 		s.grow(f, first)
 		s.byTable[id.Table] = append(s.byTable[id.Table], f)
+		s.latest[uint8(id.Table)] = s.byTable[id.Table]
 		s.some[uint8(id.Table)]++
 		s.count++
 	}

@@ -145,5 +145,6 @@ func (a *assembler) instruction(n *node) instruction {
 		}
 	}
 	o.fields, o.inKey = o.fields[:fields], o.inKey[:columns]
+	o.onlyVarints = !slices.ContainsFunc(o.fields, func(f field) bool { return !f.varint })
 	return in
 }

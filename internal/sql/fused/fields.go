@@ -57,21 +57,36 @@ func (r *registers) decode(o *operands, value []byte, slab *types.Slab) bool {
 	if !usual {
 		return false
 	}
-	at, fields := int(o.row.header), o.fields
-	// This first loop calls nothing, so it keeps all in the processor's registers.
-	for ; len(fields) > 0 && nulls&1 == 0 && fields[0].varint; fields, nulls = fields[1:], nulls>>1 {
-		var n int64
-		if n, at = varintAt(value, at); fields[0].value != 0 {
-			r.kind[fields[0].value], r.n[fields[0].value] = fields[0].kind, n
-		}
+	at := int(o.row.header)
+	if nulls == 0 && o.onlyVarints {
+		return r.decodeVarints(o.fields, value, at)
 	}
-	if len(fields) > 0 {
-		at = r.decodeRest(fields, value, at, nulls, slab)
-	}
-	return at <= len(value)
+	return r.decodeAny(o.fields, value, at, nulls, slab) <= len(value)
 }
 
-func (r *registers) decodeRest(fields []field, value []byte, at int, nulls uint64, slab *types.Slab) (next int) {
+// decodeVarints calls nothing, so it keeps all in the processor's registers.
+func (r *registers) decodeVarints(fields []field, value []byte, at int) bool {
+	for i := range fields {
+		if uint(at) >= uint(len(value)) {
+			return false
+		}
+		u := uint64(value[at])
+		at++
+		for shift := uint(7); u>>(shift&63) != 0 && shift < 64; shift += 7 {
+			if uint(at) >= uint(len(value)) {
+				return false
+			}
+			u = u ^ 1<<(shift&63) | uint64(value[at])<<(shift&63)
+			at++
+		}
+		if to := fields[i].value; to != 0 {
+			r.kind[to], r.n[to] = fields[i].kind, int64(u>>1)^-int64(u&1)
+		}
+	}
+	return true
+}
+
+func (r *registers) decodeAny(fields []field, value []byte, at int, nulls uint64, slab *types.Slab) (next int) {
 	for i := range fields {
 		f, kind, n := &fields[i], types.KindNull, int64(0)
 		switch {

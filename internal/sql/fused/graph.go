@@ -49,6 +49,8 @@ type Path struct {
 	*Graph
 	// end is where its next node goes.
 	end **node
+	// decoded has the reads that have found their rows on this path, with no write since.
+	decoded []*node
 }
 
 // Begin returns the start of a new Graph, and its parameters.
@@ -57,7 +59,7 @@ func Begin(params int) (*Path, []Value) {
 	for range params {
 		g.params = append(g.params, g.value(valueInfo{source: parameter}))
 	}
-	return &Path{g, &g.first}, g.params
+	return &Path{Graph: g, end: &g.first}, g.params
 }
 
 func (g *Graph) value(info valueInfo) Value {
@@ -91,7 +93,7 @@ func (p *Path) add(n node) *node {
 	return &n
 }
 
-func (p *Path) branch(n node) *Path { return &Path{p.Graph, &p.add(n).other} }
+func (p *Path) branch(n node) *Path { return &Path{p.Graph, &p.add(n).other, slices.Clone(p.decoded)} }
 
 // GiveUp ends the path.
 func (p *Path) GiveUp() { p.add(node{op: opGiveUp}) }
@@ -119,6 +121,7 @@ func Join(paths []*Path) *Path {
 	meeting := paths[0].add(node{op: opJoin})
 	for _, p := range paths[1:] {
 		*p.end = meeting
+		paths[0].decoded = slices.DeleteFunc(paths[0].decoded, func(n *node) bool { return !slices.Contains(p.decoded, n) })
 	}
 	return paths[0]
 }

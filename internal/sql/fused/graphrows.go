@@ -79,14 +79,19 @@ func (p *Path) Read(point *exec.Point, slots []Value) (_ Row, absent []*Path) {
 	if point.Mode.Locks() {
 		n.mode = point.Mode
 	}
+	// A row that is read again, as by the UPDATE after a SELECT, keeps its values.
+	earlier := slices.IndexFunc(p.decoded, func(read *node) bool { return read.site == n.site })
+	var fields []fieldNode
+	if n.again = earlier >= 0; n.again {
+		fields = p.decoded[earlier].fields
+	} else {
+		fields = p.newFields(t)
+		n.fields = fields
+	}
 	row := slots[point.Row:]
-	for _, f := range t.Codec.Fields() {
-		made := fieldNode{kind: f.Kind, value: p.computed()}
-		if made.old = made.value; !f.Kind.IsVarint() {
-			made.old = p.computed()
-		}
-		if n.fields = append(n.fields, made); f.Ordinal >= 0 && point.Decoded[f.Ordinal] {
-			row[f.Ordinal] = made.value
+	for i, f := range t.Codec.Fields() {
+		if f.Ordinal >= 0 && point.Decoded[f.Ordinal] {
+			row[f.Ordinal] = fields[i].value
 		}
 	}
 	for i, column := range point.Known {
@@ -101,7 +106,21 @@ func (p *Path) Read(point *exec.Point, slots []Value) (_ Row, absent []*Path) {
 		}
 	}
 	absent = append(absent, p.branch(n))
-	return Row{p.nodes[len(p.nodes)-1]}, absent
+	if earlier < 0 {
+		earlier, p.decoded = len(p.decoded), append(p.decoded, p.nodes[len(p.nodes)-1])
+	}
+	return Row{p.decoded[earlier]}, absent
+}
+
+func (g *Graph) newFields(t *exec.Table) (fields []fieldNode) {
+	for _, f := range t.Codec.Fields() {
+		made := fieldNode{kind: f.Kind, value: g.computed()}
+		if made.old = made.value; !f.Kind.IsVarint() {
+			made.old = g.computed()
+		}
+		fields = append(fields, made)
+	}
+	return fields
 }
 
 // CanWrite reports whether Update and Insert take a Writer. Nobody but plain indexes must need to know of its writes.
@@ -131,7 +150,7 @@ func (p *Path) Update(patch *exec.Patch, row Row, slots []Value) {
 		}
 		n.fields = append(n.fields, made)
 	}
-	p.add(n)
+	p.addWrite(n)
 	p.moveEntries(patch.Writer, n.site, slots, true)
 }
 
@@ -146,8 +165,14 @@ func (p *Path) Insert(w *exec.Writer, slots []Value) {
 		}
 		n.fields = append(n.fields, made)
 	}
-	p.add(n)
+	p.addWrite(n)
 	p.moveEntries(w, n.site, slots, false)
+}
+
+// addWrite forgets all that has been read, since two sites may have one key.
+func (p *Path) addWrite(n node) {
+	p.add(n)
+	p.decoded = nil
 }
 
 func (p *Path) moveEntries(w *exec.Writer, site uint8, slots []Value, hasOld bool) {

@@ -91,6 +91,8 @@ type operands struct {
 	// The rest is for rows.
 	fields []field
 	row    rowLayout
+	// onlyVarints says that the fields are all varints.
+	onlyVarints bool
 	access
 	// inKey has the leading columns of a key that must be decoded.
 	inKey []keyField

@@ -12,6 +12,8 @@ import (
 type access struct {
 	// mode is Plain unless a read locks.
 	mode txn.ReadMode
+	// again says that an earlier read has decoded the row.
+	again bool
 	// delta is that of an exec.Writer.
 	delta []byte
 	// owner is the table to whose rows an index's entries lead.
@@ -68,7 +70,7 @@ func (p *Program) touchRow(t *Tx, in *instruction) outcome {
 		switch value := t.get(number); {
 		case value == nil:
 			return absent
-		case !p.decode(o, value, &t.slab), len(o.inKey) > 0 && !p.decodeKey(o.inKey, t.key(number).Columns()):
+		case !o.again && !p.decode(o, value, &t.slab), len(o.inKey) > 0 && !p.decodeKey(o.inKey, t.key(number).Columns()):
 			return unusual
 		}
 		return done

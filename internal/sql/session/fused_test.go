@@ -35,6 +35,14 @@ const shopSchema = `
 	CREATE FUNCTION close_cart(c int, OUT buyer bigint, OUT was boolean) LANGUAGE plpgsql AS $$ BEGIN
 		SELECT customer, open INTO buyer, was FROM carts WHERE id = c;
 		UPDATE carts SET open = false WHERE id = c;
+	END $$;
+	CREATE FUNCTION lend(a bigint, b bigint, n bigint) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE had bigint; BEGIN
+		SELECT credit INTO STRICT had FROM customers WHERE id = a FOR UPDATE;
+		IF n > 1 THEN UPDATE customers SET credit = credit + n WHERE id = b; END IF;
+		IF n = 1 THEN SELECT credit INTO had FROM customers WHERE id = b; END IF;
+		UPDATE customers SET credit = credit + 1 WHERE id = a;
+		SELECT credit + had INTO had FROM customers WHERE id = b;
+		RETURN had;
 	END $$`
 
 // shopCall is some prepared statements, each with the types of its parameters.
@@ -45,6 +53,7 @@ type shopCall []struct {
 
 var shopCalls = []shopCall{
 	{{"SELECT sell($1, $2, $3)", []types.Type{types.Int4, types.Int8, types.Int4}}},
+	{{"SELECT lend($1, $2, $3)", []types.Type{types.Int8, types.Int8, types.Int8}}},
 	{{"UPDATE customers SET credit = credit * $2 WHERE id = $1 RETURNING credit, credit > 5", []types.Type{types.Int8, types.Int8}}},
 	{{"UPDATE customers SET name = $2 WHERE name = $1 RETURNING id, name, spent", []types.Type{types.Text, types.Text}}},
 	{{"UPDATE carts SET note = $2 WHERE id = $1 RETURNING note, md5(note)::uuid", []types.Type{types.Int2, types.Text}}},
@@ -202,6 +211,7 @@ func TestFusedCallsGiveWhatFlatOnesDo(t *testing.T) {
 		for range calls {
 			arguments := s.arguments(call)
 			s.neighbour, s.misleads = s.arguments(call), s.IntN(3) == 0
+			fused.fused.wariness = wariness{} // One that rests lists nothing.
 			got, wasFused := s.run(t, fused, arguments)
 			if want, _ := s.run(t, flat, arguments); got != want {
 				t.Fatalf("%s, with %x:\nfused: %s\nflat:  %s", call[0].text, arguments, got, want)
