@@ -62,7 +62,7 @@ In µs a commit, of the 5.8 in that run. A commit is 1.1 calls.
 | batches of 16, which fit the nearest cache | the same. A look-up's time seems to be in the branches of its probes, not in memory |
 | asking for a key's slot as soon as it is listed | the waves took 10% in place of 7%. A prefetch waits for its walk of the page tables, and loads in one loop overlap theirs |
 | no second wave for a key that came lately, as a fare's price | no gain showed, on a very busy machine |
-| new rows going only to the filter | not built. It would spare 0.5 µs here, and as much at each heir. But fills, directories and an heir's warmth all rest on each written key having a record |
+| new rows going only to the filter | not built, [nor later](listed-keys.md). It would spare 0.5 µs here, and as much at each heir. But fills, directories and an heir's warmth all rest on each written key having a record |
 | a history that is indexed only when it is asked | not built. A check from five seconds ago would stop all commits for 200 ms |
 
 ## Wrong guesses
