@@ -11,7 +11,7 @@ All figures are of three nodes on four cores of a busy machine, with runs in tur
 
 | option | |
 | --- | --- |
-| the adjudicator sends the answer straight to the gateway, which shows it once its frontier has reached the timestamp in that epoch | It needs a new record, a second kind of pending answer, and a reread after a cut, after a loss and for a large answer. Until an upgrade is finalized it needs the other option too. Not built: it would take the CPU of 0.3.0, which is what we measured |
+| the adjudicator sends the answer straight to the gateway, which shows it once its frontier has reached the timestamp in that epoch | It needs a new record, a second kind of pending answer, and a reread after a cut, after a loss and for a large answer. Until an upgrade is finalized it needs the other option too. It takes the CPU of 0.3.0, which is what we measured |
 | **no read is a call** | It removes a way, and needs no format. R3 is again kept in one place. The deciding thread no longer runs reads, which could take half of it |
 
 | µs of CPU, all nodes | reads as calls | reads in sessions |
@@ -20,10 +20,10 @@ All figures are of three nodes on four cores of a busy machine, with runs in tur
 | a commit of `peak` at 8,000 a second, with only that change | 139, 141 | 153, 146 |
 | the same, with all changes on this page and others of that day | 144, 140, 135, 137 | 176, 149, 161, 168 |
 
-We chose the second. It costs about 25 µs for a read on a node that does little else. In `peak` a node has few reads, and its caches are cold for each: the profile gave the sessions 150 µs a read.
+We chose the second at first. It costs about 25 µs for a read on a node that does little else. In `peak` a node has few reads, and its caches are cold for each: the profile gave the sessions 150 µs a read.
 Nearly half of that is in the store, which must index its newest writes once anything reads them.
 There is one read for ten commits, so **`peak` took 4 to 23% more CPU on this lab**. It was not run at full size. The adjudicator's time did not change by more than the noise.
-If that CPU is wanted back, the first option is the way. It can keep the empty commit in the log, and so its proof of R3.
+So from format 12 [simple reads take the first](reads.md).
 
 A gateway of 0.3.0 still sends reads. The adjudicator refuses them by a ruling that counts against the template, so that gateway soon makes them itself.
 

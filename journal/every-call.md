@@ -8,7 +8,7 @@ And an adjudicator that fell behind took away its [room for calls](room-for-call
 ## What we built
 
 - **A simple template is a call**, from its third transaction on ([placement.go](../internal/txn/placement.go)). It has no score of conflicts. One transaction in ten seconds is still attempted, since a function may be replaced.
-- **Reads are calls too**, from format 11 on, [until 0.3.1](answers.md). An older adjudicator would commit a read whose function has come to write, and a read must be safe to repeat.
+- **Reads are calls too**, from format 11 on. From 0.3.1 [their answers are not logged](reads.md). An older adjudicator would commit a read whose function has come to write, and a read must be safe to repeat.
   A read is stamped, and its answer goes through the log, so it needs no question about freshness. If it is cancelled, times out or meets trouble, its session reads again.
 - **An allowance in place of the rooms** ([allowance.go](../internal/txn/allowance.go)). Each gateway has its part of half the deciding thread, for reads and for heavy writes that would not be run again there.
   It goes by counted work, and by the bytes of an answer, which every voter must store. It has no feedback, and so cannot swing.
