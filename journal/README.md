@@ -106,6 +106,9 @@ Start with the first three.
 | [background-work](background-work.md) | How fast may merges, copies, replays, scans and comparing go? |
 | [cost-of-the-stores](cost-of-the-stores.md) | What every node pays for a commit after the log |
 | [reads](reads.md) | Simple reads as calls, with no answer in the log |
+| [around-deciding](around-deciding.md) | What an adjudicator's node does around deciding |
+| [cost-of-a-vote](cost-of-a-vote.md) | What a vote and a message cost |
+| [drivers](drivers.md) | Stock drivers and the clients' loop |
 | [short-hand-off](short-hand-off.md) | Which steps of a hand-off do the links not explain, and how were those taken out? |
 | [reports](reports.md) | How does a report use all of a site's nodes, and statistics, and leave fares alone? |
 | [report-sql](report-sql.md) | How do grouping sets, percentiles, frames and materialized views reuse what is there? |

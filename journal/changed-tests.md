@@ -119,6 +119,10 @@ Each verdict is that of a tester who did not write the change.
 | `TestIndexesThatIgnoreCaseAreSetAside`, `TestOnlyIndexesWithPatternsAreSetAside`, `TestEarlierReleaseIsTrustedOnlyForWhatHasNotChanged`, `TestAliasedRowChangesItsKeysOnlyWithItsIndexesSetAside` | no: an audit took the lists' place | removed with the lists. The audit has tests of its own |
 | `TestCallsOfABatchDoNotAllocate` | yes: the race detector has a `sync.Pool` drop items at random, and it failed 154 of 300 runs there | **yes**: it has the same limit, and runs only without the detector |
 | `TestFaultNearPeakKeepsThePromisedPause` | yes: [the simulator charged twice](bugs/fault-near-peak-leaves-a-backlog.md) for a packet that was sent again | **stricter** in what it asks, on a kinder model |
+| `TestRangesOnRealThreadsPassTheAudits` | yes: TPC-C's statements failed with its first transaction, so it could send just one | **stricter**: it now counts what was sent |
+| `TestThreadsAreWokenOnlyWhileTheyHelp` | no: threads wake at 90% | **no**: at least 97 periods must be shared, where exactly 99 were |
+| the tests of `base/uring` | no: [it is gone](cost-of-a-vote.md) | they are those of `base/syncer` now |
+| the tests of names before format 12, and their model | no: [the rule changed](owners-of-names.md) | for the new rule. A stranger gets 23505 until finalizing, and in format 11 the model grants a pool's second role last |
 | the tests of stretches | no: [rounds](rounds.md) took their place | they are those of rounds now |
 
 ## What is still weaker

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -180,6 +181,7 @@ func (s *site) newCaller(t testing.TB, r *traffic) *appCaller {
 	c.board.Clock.Set(r.epoch.Start.Add(snapshotLag))
 	c.board.Store.Store(&cluster.StoreStatus{Frontier: s.rows.Frontier()})
 	c.server = c.newServer(s.rows)
+	c.gateway.Sizes.NarrowBytes = math.MaxInt // A wide request would still be in line when its client is told of its commit.
 	return &appCaller{c, s.connect(t, c, c.gateway)}
 }
 
@@ -197,6 +199,7 @@ func (s *site) connect(t testing.TB, c *caller, db txn.Database) *appClient {
 	for i, statement := range s.statements {
 		client.session.Parse([]byte(strconv.Itoa(i)), []byte(statement), nil)
 	}
+	client.session.Sync() // They would otherwise fail with its first transaction.
 	return client
 }
 
@@ -243,7 +246,6 @@ func (s *site) start(t testing.TB, ranges int, calls bool) *loopback {
 			stream: transport.NewStream(env, r.epoch, actor.Gateway, d.board.Self, actor.Adjudicator),
 		}
 		l.caller.appClient = s.connect(t, c, recorder)
-		l.caller.session.Sync() // Its statements would otherwise fail with its first transaction.
 		l.packets = func() []any { requests(); recorder.stream.Flush(nil, 0); return env.Take() }
 	}
 	return l
@@ -361,6 +363,9 @@ func TestRangesOnRealThreadsPassTheAudits(t *testing.T) {
 				l.play(load.count / divisor)
 				l.play(load.count / divisor)
 				s.audit(s.newReader(t))
+				if sent := l.caller.caller.submitted; sent < uint64(load.count/divisor) {
+					t.Errorf("only %d %s were sent", sent, wayName(calls))
+				}
 				if all, shared := l.Counters.Commits.Load(), l.Counters.InRounds.Load(); all < l.caller.caller.submitted*9/10 || calls && shared < all/10 {
 					t.Errorf("of %d %s, %d committed, and %d of those in rounds", l.caller.caller.submitted, wayName(calls), all, shared)
 				}
