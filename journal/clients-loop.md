@@ -53,12 +53,13 @@ A connection is idle for a round trip between its request and its answer, so all
 | change | where | before | after |
 | --- | --- | --- | --- |
 | each step asks for only its own memory, which a session has in one piece, and does not wait for it; a group shares its clocks | 11,000 a second, side by side on four busy cores | 10.1, 10.7 | 7.6, 8.6 |
-| *dropped:* asking for the keys inside `crypto/tls`, which reflection can find | the same, with `--secure` | 13.8, 13.1 | 13.3, 13.3 |
+| the same change | 150,000 a second on a quiet machine of 32 cores, in turn | 6.7, 6.7, 6.6 | 5.3, 6.1, 5.6 |
+| *dropped:* asking for the keys inside `crypto/tls`, which reflection can find | side by side, with `--secure` | 13.8, 13.1 | 13.3, 13.3 |
 
 **The prefetches had waited for their own memory.** To take a field's address, Go tests the struct's pointer by reading through it. Those reads were the hottest instructions of the loop. `prefetch.Unread` compares the pointer first.
 To ask for memory took 2.6 µs a commit, about 1.5 with fewer lines, and about 1 without those reads. In a small program a line cost 10 to 15 ns, and a page 30 to 90.
 
-**The aim of 3 µs is missed.** What is left is flat: no function has over 0.4 µs, and a round brings a loop only about 15 calls, for which its code is cold too. To halve it, a call would have to pass neither session,
+**The aim of 3 µs is missed:** on the quiet machine the loop takes 5.6, the core 1.1 and sessions 1.8. What is left is flat: but for the prefetches no function has over 0.4 µs, and a round brings a loop only about 15 calls, for which its code is cold too. To halve it, a call would have to pass neither session,
 and need a second version of all that follows a request to its fate.
 
 **Clients' sockets are not cheaper.** Each request has one read and one write, and 5 µs of the read are a bare ACK. The stage `client_read` varies between 5 and 11 µs with the same code, and is lowest in runs that are behind.
