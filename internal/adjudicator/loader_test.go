@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator/rowtable"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/outline"
 	"tidewater/internal/base/recent"
@@ -113,5 +116,18 @@ func TestPagesKeepTheirShareOfLongTurns(t *testing.T) {
 	a.rows.awaited = pagesAtOnce
 	if a.load(3 * a.pageTime(pageRows*leastRowTime)); a.rows.awaited != pagesAtOnce-4 {
 		t.Errorf("%d pages are left, after a turn in which three more than the first fell due", a.rows.awaited)
+	}
+}
+
+func TestScanWaitsForTheStoresToReachTheTablesBeginning(t *testing.T) {
+	a := newHeir(t)
+	a.stores = store.NewClient(a.env, a.board, actor.Adjudicator)
+	a.board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: []cluster.Peer{{Status: new(cluster.Status)}}})
+	a.payForPass(purpose{FilterID: rowtable.FilterID{Table: keys.FirstUserTable}}, leastCredit)
+	for pages, frontier := range []clock.Timestamp{a.rows.began - 1, a.rows.began} {
+		a.board.Store.Store(&cluster.StoreStatus{Frontier: frontier})
+		if a.load(0); a.rows.awaited != pages {
+			t.Fatalf("at %d, a table that began at %d has asked for %d pages", frontier, a.rows.began, a.rows.awaited)
+		}
 	}
 }

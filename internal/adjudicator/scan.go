@@ -64,6 +64,8 @@ func (a *Adjudicator) askForPage(p *pass) bool {
 		return false
 	case p.forFilter && min(a.board.Store.Load().Frontier, r.Through()) < since:
 		return false // The stores lack writes from before the filter was begun.
+	case a.board.Store.Load().Frontier < r.began:
+		return false // The table would refuse rows from before it began, and the scan would go on without them.
 	case s.left == s.awaited, a.env.Now() < s.notBefore:
 		return false
 	}
