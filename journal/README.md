@@ -58,7 +58,7 @@ Start with the first three.
 | [disk-room](disk-room.md) | Who may take the last room of a disk? |
 | [reserving-room](reserving-room.md) | How does work in flight reserve its room on the disks? |
 | [torn-pages](torn-pages.md) | How does a write keep away from the entries before it, and why did the redo file go? |
-| [answers](answers.md) | Why is no read a call, and what bounds the bytes that a request sends between sites? |
+| [answers](answers.md) | How are answers kept out of the log or encrypted, and what bounds the bytes that a request sends between sites? |
 | [large-commits-in-order](large-commits-in-order.md) | How does a large commit reach subscribers in its order? |
 | [audits](audits.md) | What may an upgrade trust of indexes, checks and generated columns? |
 | [zones](zones.md) | Whose rules of time zones count, and what else could an answer take from its machine? |
@@ -109,6 +109,7 @@ Start with the first three.
 | [around-deciding](around-deciding.md) | What an adjudicator's node does around deciding |
 | [cost-of-a-vote](cost-of-a-vote.md) | What a vote and a message cost |
 | [drivers](drivers.md) | Stock drivers and the clients' loop |
+| [listed-keys](listed-keys.md) | Each key of a call once |
 | [short-hand-off](short-hand-off.md) | Which steps of a hand-off do the links not explain, and how were those taken out? |
 | [reports](reports.md) | How does a report use all of a site's nodes, and statistics, and leave fares alone? |
 | [report-sql](report-sql.md) | How do grouping sets, percentiles, frames and materialized views reuse what is there? |

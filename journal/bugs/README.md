@@ -929,6 +929,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [On a short disk, the room of deleted rows took five minutes to come back](room-of-deleted-rows-returns-in-slow-steps.md) |
 | promise | [A running `max` of text took forty times as long](running-max-of-text-is-slow.md) |
 | promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |
+| promise | [A new adjudicator's scan loses the rows that it reads too early](scan-loses-rows-from-before-its-table.md) |
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
