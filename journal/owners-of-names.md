@@ -143,6 +143,19 @@ The catalog of format 11 cannot have the spaces that a role has left, so [a move
 
 We had first taken the first three for all the options.
 
+## An adjudicator of 0.3.0
+
+A gateway that sees no fate leaves a name to the adjudicator. Ours sends it back if one has come since. That of 0.3.0 [commits it unless the two lists meet](bugs/false-then-commit-under-an-old-adjudicator.md).
+
+| until format 12 | why not |
+| --- | --- |
+| list every role that a fate may bear on | a list cannot say "in doubt", so a node of 0.3.0 would tell those roles `true` of a stranger's commit |
+| run no named transaction beside an adjudicator | every named write of a hot row would take a round trip, in every upgrade |
+| do that only while the adjudicator is old | likewise, for most of the upgrade |
+| **do that only for a giver whose ties the lists do not show, and read a call's name first** | we chose this. A space's `false` also lists `tidewater`, which can be in no space and so would always be such a giver |
+
+`TestLastReleaseIsLeftOnlyTheNamesThatItJudgesAlike` compares the two rules on 3,000 random catalogs.
+
 ## An empty cluster
 
 0.3.0 says `false` in a cluster in which nothing has been created, and some probes rely on that to see a commit. We [now say 57P03](bugs/outcome-false-before-a-restore.md), and looked for a rule that serves both.

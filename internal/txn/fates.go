@@ -48,6 +48,9 @@ type NameRule interface {
 	Check(tx Tx, name string, fates Fates) error
 	// Give comes before it commits, and returns the owners of its fate, or fails if the name is taken.
 	Give(tx Tx, name string, fates Fates, wrote iter.Seq[keys.Table]) (Owners, error)
+	// MayDelegate reports whether any adjudicator of the cluster may decide a name whose text has no fate yet. One of this
+	// release judges no fates, but an earlier one does, by a rule of its own.
+	MayDelegate(tx Tx) (bool, error)
 	// Ask judges a question, and fails if the answer cannot be known.
 	Ask(tx Tx, name string, fates Fates) (Answer, error)
 }
@@ -92,6 +95,8 @@ func (rule sameOwners) Give(tx Tx, name string, fates Fates, _ iter.Seq[keys.Tab
 	_, of := SplitName(name)
 	return of, rule.Check(tx, name, fates)
 }
+
+func (sameOwners) MayDelegate(Tx) (bool, error) { return true, nil }
 
 func (sameOwners) Ask(_ Tx, name string, fates Fates) (Answer, error) {
 	_, of := SplitName(name)

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
 )
 
 // A transaction's name is a key that it inserts, so the ordinary check lets it commit only once.
@@ -26,7 +27,7 @@ func (s *session) claimName() error {
 	if s.opts.Name == "" {
 		return nil
 	}
-	others, err := s.fatesOf(s.opts.Name)
+	others, err := s.readName()
 	if err != nil {
 		return err
 	}
@@ -37,8 +38,34 @@ func (s *session) claimName() error {
 	if text, guessed := SplitName(s.opts.Name); of != guessed {
 		s.opts.Name = OwnedName(text, of)
 	}
-	s.needsGateway = s.needsGateway || len(others) > 0 // A rerun judges no fates.
 	return s.addFate(others, s.opts.Name, nameCommitted)
+}
+
+// readName returns the fates of the transaction's name, and keeps the attempt from being run again beside an adjudicator if only
+// a gateway can judge that.
+func (s *session) readName() (Fates, error) {
+	fates, err := s.fatesOf(s.opts.Name)
+	if err != nil {
+		return nil, err
+	}
+	delegates := len(fates) == 0
+	if delegates {
+		delegates, err = s.opts.Names().MayDelegate(&s.attempt)
+	}
+	s.needsGateway = s.needsGateway || !delegates
+	return fates, err
+}
+
+// nameAllowsCall looks at a call's name first if the adjudicator may be of an earlier release. Any error is left to an attempt.
+func (s *session) nameAllowsCall() bool {
+	if s.opts.Name == "" || s.g.board.Format() >= wire.Format12 {
+		return true
+	}
+	if s.start(s.place.floor, false, false) != nil {
+		return false
+	}
+	_, err := s.readName()
+	return err == nil && !s.needsGateway
 }
 
 // writtenTables yields the tables and indexes that the attempt has written, perhaps several times.
@@ -75,7 +102,7 @@ func (s *session) checkName() error {
 	if s.opts.Name == "" {
 		return nil
 	}
-	fates, err := s.fatesOf(s.opts.Name)
+	fates, err := s.readName()
 	if err != nil || len(fates) == 0 {
 		return err
 	}

@@ -144,7 +144,7 @@ func (r *runner) needsOnlyNewPlan() bool {
 
 // try waits for the transaction's turn, if it needs one, and makes an attempt.
 func (r *runner) try() outcome {
-	if r.callsLeft > 0 && !r.place.wantsTurn() && r.g.mayCall(r.template, len(r.program)-r.opts.TemplateBytes, r.g.env.Now()) {
+	if r.callsLeft > 0 && !r.place.wantsTurn() && r.g.mayCall(r.template, len(r.program)-r.opts.TemplateBytes, r.g.env.Now()) && r.nameAllowsCall() {
 		return r.prepareCall()
 	}
 	r.callsLeft = 0

@@ -226,6 +226,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `READ ONLY` transaction committed what the arguments of an `EXECUTE` wrote](execute-writes-in-read-only.md) |
 | wrong answer | [Two different expressions gave one value, and an index of one function answered for another](expressions-taken-for-one-another.md) |
 | wrong answer | [`ROLLBACK TO` gave XX000 after a pipeline of `BEGIN`, `SAVEPOINT`, a failing Parse and `COMMIT`](failed-parse-loses-savepoint.md) |
+| wrong answer | [A name committed after `false` while the adjudicator was still 0.3.0](false-then-commit-under-an-old-adjudicator.md) |
 | wrong answer | [After a clock had run fast, `tidewater.outcome` said false of a commit, and its name committed again](fast-clock-forgets-names-early.md) |
 | wrong answer | [The feed lacked a column that was added by a statement which rewrote the table](feed-lacks-a-column-added-beside-a-rewrite.md) |
 | wrong answer | [After a `ROLLBACK TO`, the change feed showed a `TRUNCATE` or a rewrite in the wrong place among its commit's rows](feed-misplaces-an-emptying.md) |

@@ -52,6 +52,9 @@ func NewAsker(c *catalog.Catalog, format wire.Format, purpose Purpose, caller Gi
 	default:
 		a.owners = j.record(caller, a.spaces)
 	}
+	if len(a.spaces) > 0 && format < wire.Format12 {
+		a.owners = withFounder(a.owners)
+	}
 	return a
 }
 

@@ -168,6 +168,14 @@ func (r roles) listOfSpaces(g Giver, spaces []string) txn.Owners {
 	return list(oids...)
 }
 
+// withFounder adds the founder to the list of a space's false. That binds it, which an adjudicator of 0.3.0 sees only so.
+// It goes behind the giver, whose place is fixed.
+func withFounder(of txn.Owners) txn.Owners {
+	_, login := binary.Uvarint([]byte(of))
+	_, acting := binary.Uvarint([]byte(of[login:]))
+	return of[:login+acting] + founder + of[login+acting:]
+}
+
 // spaceBit tells a space from a role in a list. No catalog has used so many OIDs.
 const spaceBit = 1 << 31
 

@@ -161,3 +161,54 @@ func TestWhatMetInTheLastReleaseStillMeets(t *testing.T) {
 		}
 	}
 }
+
+// isSeenByTheLastRelease is how an adjudicator of 0.3.0 judges a request by a fate.
+func isSeenByTheLastRelease(r roles, g Giver, fate txn.Fate) bool {
+	ours, _ := r.decode(Owners(r.c, r.format, g))
+	theirs, _ := r.decode(fate.Owners)
+	return released{ours.others, ours.spaces}.meets(released{theirs.others, theirs.spaces})
+}
+
+// fatesBy returns those that a caller's request can leave, and its question.
+func fatesBy(r roles, g Giver) txn.Fates {
+	fates := txn.Fates{{Owners: Owners(r.c, r.format, g), Committed: 1}, {Owners: NewAsker(r.c, r.format, ForDecline, g, g.Acting).owners}}
+	if answer, isFalse := asks(r, g); isFalse {
+		fates = append(fates, txn.Fate{Owners: answer.Owners})
+	}
+	return fates
+}
+
+func TestLastReleaseIsLeftOnlyTheNamesThatItJudgesAlike(t *testing.T) {
+	left, kept := 0, 0
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		c := randomCatalog(random)
+		for range random.IntN(4) {
+			before := c
+			c = catalog.Clone(c)
+			changeAtRandom(c, random)
+			c.NoteFormerNameSpaces(before)
+		}
+		r, givers := roles{c, wire.Format11}, append(giversOf(c), Giver{})
+		for _, second := range givers {
+			if !NewJudge(c, r.format, second).ListsSuffice() {
+				kept++
+				continue
+			}
+			left++
+			for _, first := range givers {
+				if first.Acting != first.Login && r.isSuperuser(first.Login) {
+					continue // It may take any role, so no request could be left to an adjudicator.
+				}
+				for _, fate := range fatesBy(r, first) {
+					if (meeting{r, r, first, second}).isRefused(fate) && !isSeenByTheLastRelease(r, second, fate) {
+						t.Fatalf("seed %d: %v commits despite the fate %x of %v, by\n%s", seed, second, fate, first, catalog.Encode(c))
+					}
+				}
+			}
+		}
+	}
+	if left < kept {
+		t.Errorf("%d givers are left to an adjudicator, and %d are not", left, kept)
+	}
+}

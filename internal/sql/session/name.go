@@ -16,8 +16,9 @@ type naming struct {
 	// name is this transaction's, with its owners, and nextName is tidewater.next_name.
 	name, nextName string
 	// giver is who the session was when the transaction took its name.
-	giver     *identity
-	lastAsker *lastAsker
+	giver          *identity
+	lastAsker      *lastAsker
+	lastDelegation *lastDelegation
 	// nextNameIsLocal says that SET LOCAL gave that, so that no later transaction may have it.
 	nextNameIsLocal bool
 }

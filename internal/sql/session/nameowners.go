@@ -124,6 +124,37 @@ func (n nameRule) Give(tx txn.Tx, name string, fates txn.Fates, wrote iter.Seq[k
 	return nameowner.Owners(c, format, g), err
 }
 
+// lastDelegation spares each named transaction a pass over the catalog.
+type lastDelegation struct {
+	catalog *catalog.Catalog
+	format  wire.Format
+	giver   nameowner.Giver
+	may     bool
+}
+
+func (n nameRule) MayDelegate(tx txn.Tx) (bool, error) {
+	format := n.engine.sql.Format()
+	if format >= wire.Format12 || format < wire.Format10 || n.giver.isBareFounder() {
+		return true, nil
+	}
+	c, err := n.catalogOf(tx)
+	if err != nil {
+		return false, err
+	}
+	g, known := n.giver.giver(c)
+	if !known {
+		return false, nil
+	}
+	if last := n.lastDelegation; last == nil || last.catalog != c || last.format != format || last.giver != g {
+		judge, err := n.judge(tx, c, g)
+		if err != nil {
+			return false, err
+		}
+		n.lastDelegation = &lastDelegation{c, format, g, judge.ListsSuffice()}
+	}
+	return n.lastDelegation.may, nil
+}
+
 // question returns a name that has, in place of owners, its purpose, the OID of the role whose privileges it has, and the role
 // that the login has taken. One for all roles is a plain text.
 func question(text string, purpose nameowner.Purpose, actor uint32, role string) string {
