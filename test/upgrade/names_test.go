@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -44,10 +45,13 @@ func TestFalseIsFinalUnderAnAdjudicatorOfTheLastRelease(t *testing.T) {
 	office := connectAs(t, l.Nodes[1], "office", "tidewater")
 	for _, user := range []string{"moved", "unplaced", "tidewater"} {
 		sender := connectAs(t, l.Nodes[2], user, "tidewater")
-		for i := range 25 {
+		for i := range 40 {
 			name, committed := fmt.Sprint(user, i), false
 			var sending sync.WaitGroup
-			sending.Go(func() { committed = sender.pay(name) })
+			sending.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond) // So that some request crosses the false on its way.
+				committed = sender.pay(name)
+			})
 			told := office.query(fmt.Sprintf("SELECT committed FROM tidewater.outcome('%s')", name))
 			if sending.Wait(); committed && told == "f" {
 				t.Errorf("%s has committed, and the office is told that it has not", name)
