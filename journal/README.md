@@ -7,7 +7,7 @@ Figures are of the commits that an entry names, and are not kept up to date; [th
 [The bugs](bugs/README.md) have a file each, mended or not, and [one page](what-the-fixes-cost.md) adds up what their fixes cost. [Another](open-without-a-test.md) has open ones with no test.
 
 Every measured run is on record, the failed ones too: [in a lab](runs/lab.md), [on separate machines](runs/machines.md), [over lossy links](runs/links.md),
-[under faults](runs/faults.md), [beside the fixes after 0.1.0](runs/after-0.1.0.md) and [after the last of them](runs/last-check.md), [on the rebuilt commit path](runs/rebuilt-commit-path.md), [contention](runs/contention.md) and [overload](runs/overload.md), [TPC-C](runs/tpc.md), [the simulator and planted bugs](runs/simulator.md), and [the checks of the promises](runs/checks.md).
+[under faults](runs/faults.md), [0.3.1 beside 0.3.0](runs/speed-0.3.1.md), [beside the fixes after 0.1.0](runs/after-0.1.0.md) and [after the last of them](runs/last-check.md), [on the rebuilt commit path](runs/rebuilt-commit-path.md), [contention](runs/contention.md) and [overload](runs/overload.md), [TPC-C](runs/tpc.md), [the simulator and planted bugs](runs/simulator.md), and [the checks of the promises](runs/checks.md).
 
 Commit ff22a13 holds work that is not in the tree: adjudicators on several threads and machines, statistics, collations, rolling upgrades and packages.
 It was never reviewed. Its fixes were taken out of it one by one, and the features were left there.

@@ -169,6 +169,8 @@ Elsewhere:
 
 ## Release 0.3.1
 
+This is what the fixes cost by themselves. [Later work](runs/speed-0.3.1.md) has more than won it back.
+
 `bench/line --workload peak`, with nine nodes on one quiet machine of 32 cores, in turn, each run audited. The second build has the fixes of the log, the answers, the names, the streams and the upgrade, and not yet those of locks and sequences.
 Waits are the worst site's, in ms above its floor.
 

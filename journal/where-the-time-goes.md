@@ -275,3 +275,53 @@ The first of them:
 - **The deciding thread takes 5.1 µs a call, which is three quarters of a core, on a machine where two threads always wait for one.** No function has a tenth of that. Waits for memory have a quarter, and the table is full, so each new row evicts one.
 - **The last are central's clients.** A connection has one request at a time, so 30,000 carry peak only while a request takes under 180 ms. Central-1, which is an heir and sends the log to both other sites, took 170. The rest of their wait is a line at the client.
 - Merges are the largest stage, and reads with their sessions take 10.7 µs.
+
+### After
+
+These have [reads as calls](reads.md), and the cheaper [calls](listed-keys.md), [misses](misses.md), [stores](cost-of-the-stores.md), [votes](cost-of-a-vote.md) and [loop](clients-loop.md). All had 60 million cards and 30,000 connections.
+**Peak is carried, but no run of five minutes was held.** The first three rows are of 80336786, with six generators. The others are of 19924fdd, with eight, on a second cluster, some of whose processors were older.
+
+| offered | committed | p50 and p99 at the worst site, in ms | µs a commit | audit | why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| 150,000 a second for 90 s | all | about 125 and 200 in a second, once a backlog of 2 s from the start had gone | 64 | none | a connection's first requests go through its session |
+| the same for 15 s, beside a profile | all | up to 670 and 940 in a second | | none | not traced |
+| 150,000 for 300 s | 149,200, none failed | 135 and **4,145** | 68 | passed | Until second 280 no sampled second had a median over 260. Then two servers said that they were starved, and one generator fell to half of its rate. What hosts took was not recorded |
+| 150,000 for 300 s | 146,700; **0.09% failed** | **16,056 and 24,379** | 73 | passed | Its host took 29% of east-2, and 19% of one generator. We then replaced both |
+| 150,000 for 300 s | 150,100; 99 failed | **8,651 and 12,255** | 75 | passed | Hosts took at most 4% of a server. The deciding thread was full, and central-1 too |
+| 120,000 for 300 s | all | 142 and **1,188** | 81 | passed | Its host took 31% of one generator. At the nodes p99 was 240 to 270 |
+
+The first of them:
+
+| % of its cores | computing | sending | for the disk | other programs | stolen | waiting for the disk | idle | threads that wait for a core | MB written a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 16 | 11 | 6 | 27 | 12 | 2 | 26 | 1.4 | 33 |
+| east-2 | 10 | 11 | 5 | 29 | 4 | 2 | 37 | 0.8 | 33 |
+| east-3 | 10 | 9 | 5 | 23 | 24 | 1 | 26 | 1.1 | 27 |
+| central-1 | 26 | 10 | 7 | 30 | 7 | 2 | 17 | 2.2 | 38 |
+| central-2 | 14 | 11 | 7 | 26 | 14 | 2 | 24 | 1.7 | 31 |
+| central-3 | 13 | 11 | 7 | 28 | 5 | 2 | 32 | 1.2 | 38 |
+| west-1 | 8 | 6 | 5 | 26 | 1 | 2 | 51 | 0.3 | 33 |
+| west-2 | 7 | 6 | 5 | 26 | 3 | 2 | 50 | 0.3 | 29 |
+| west-3 | 8 | 5 | 5 | 24 | 6 | 2 | 48 | 0.4 | 28 |
+
+| node | commits a second | refused | decided | misses | a commit: p50, p99 in ms | a sync | the frontier trails by: p50, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 22889 | 0 | 0 | 0 | 119, 197 | 1.7, 18.1 | 70, 127 |
+| east-2 | 23880 | 0 | 0 | 0 | 118, 174 | 1.0, 7.3 | 71, 128 |
+| east-3 | 20804 | 0 | 0 | 0 | 130, 233 | 2.3, 26.7 | 82, 254 |
+| central-1 | 17349 | 0 | 165113 | 36 | 124, 183 | 2.3, 15.9 | 112, 140 |
+| central-2 | 17135 | 0 | 0 | 0 | 126, 198 | 1.9, 16.0 | 110, 170 |
+| central-3 | 18017 | 0 | 0 | 0 | 121, 175 | 1.3, 8.6 | 109, 148 |
+| west-1 | 10123 | 0 | 0 | 0 | 144, 200 | 0.7, 3.5 | 80, 118 |
+| west-2 | 10074 | 0 | 0 | 0 | 144, 204 | 0.8, 3.9 | 79, 104 |
+| west-3 | 9884 | 0 | 0 | 0 | 146, 211 | 1.1, 7.3 | 82, 123 |
+
+64 µs a commit: client_write 6.4, adjudicator 5.3, loop 5.3, client_read 5.2, send 5.2, store_merge 5.2, disk 4.8, receive 4.2, scheduler 3.8, heirs 3.1, other 2.6, store_write 2.5, frontier 1.6, sessions 1.4, voters 1.3, apply 1.2, gateway 1.2, store_read 0.9, reactor 0.7, collector 0.7, control 0.7, verify 0.4, feeds 0.3, monitor 0.2
+
+**What stands in the way.**
+- **The deciding thread takes 4.4 µs a call, and 5.2 on the second cluster,** with a table that is full. Peak with its reads is 165,000 calls, so that is 73 to 85% of a core, on a machine where two threads always wait for one.
+  The most that it decided in a second was 192,000 commits, and on the second cluster 164,000 over 20 s. So a backlog drains at a quarter of peak at best, and there hardly at all. [To halve a call](listed-keys.md#what-stands-in-the-way) needs another design.
+- **The typical request waits 50 to 80 ms above the floor at its node,** where a lab's waits 16. It did at 120,000 a second too, so the thread is not all of it. We did not time its hops on these machines, whose tunnels take 30% of each and delay every message.
+- With one request for each connection, a mean wait over 180 ms makes a line at the clients. So one machine that loses a fifth to its host puts its site behind for minutes.
+- An heir at home, which also sends the log to other sites, can be as full as the adjudicator's machine. Other machines are a quarter to half idle.
+- Roles other than the adjudicator's were revised 15 times in the first cluster's nine minutes, mostly for a node that was slower than its neighbours or well again. A new heir then scans a million rows a second.

@@ -141,3 +141,8 @@ What we guessed wrong:
 - A restart that does without the council's member with three votes was planted too, and `TestEightNodesWaitForTheLastOfASite` passed. Probably the seal still waits for that node. It is not in the list.
 
 Three more were caught by none of the first 226 seeds, and rest on their own tests: `answer-outlives-a-doubt`, `copy-as-of-a-link-has-its-pieces` and `any-member-casts-the-spare-votes`.
+
+## A lead in the repair of stores
+
+Of 1,000 seeds of SQL on a tree between 0d982201 and 61b9a9a3, one failed, on progress: all three sites' stores were found damaged within 0.3 s, and east still lacked rows 30 s after the faults had ended.
+We did not find why its copying stalled. That seed takes another course now.
