@@ -114,8 +114,6 @@ Each verdict is that of a tester who did not write the change.
 | the tests of expressions of an earlier release, and of numeric and unknown zones | no: an audit took the lists' place | they were weaker, and were **restored**. The later changes to the audit's tests have had no second reader |
 | `TestRerunsLogOnlySoManyLargeAnswers`, `TestBadSlotHidesNoVote`, `TestDrawBesideAWaitingMessageFollowsItsDraws` | the first and the last pinned what a tester showed to be a bug. The second follows the watermark's four slots, and leaves out [the two of its last write](bugs/torn-watermark-passes-for-damage.md) | no second reader yet |
 | the referee's run against PostgreSQL | no: the rule of names changed | **no**: it leaves out the judge of name spaces |
-| `TestCallOfAReadShowsNothingThatIsLost`, `TestCallOfAReadWritesNothing` | no: [no read's answer is logged](answers.md) | removed with their code |
-| `TestReadOfALoopEndsInTime` | no: the same | it is now `TestRepeatedReadEndsInTime` |
 | `TestIndexesThatIgnoreCaseAreSetAside`, `TestOnlyIndexesWithPatternsAreSetAside`, `TestEarlierReleaseIsTrustedOnlyForWhatHasNotChanged`, `TestAliasedRowChangesItsKeysOnlyWithItsIndexesSetAside` | no: an audit took the lists' place | removed with the lists. The audit has tests of its own |
 | `TestCallsOfABatchDoNotAllocate` | yes: the race detector has a `sync.Pool` drop items at random, and it failed 154 of 300 runs there | **yes**: it has the same limit, and runs only without the detector |
 | `TestFaultNearPeakKeepsThePromisedPause` | yes: [the simulator charged twice](bugs/fault-near-peak-leaves-a-backlog.md) for a packet that was sent again | **stricter** in what it asks, on a kinder model |
@@ -123,6 +121,8 @@ Each verdict is that of a tester who did not write the change.
 | `TestThreadsAreWokenOnlyWhileTheyHelp` | no: threads wake at 90% | **no**: at least 97 periods must be shared, where exactly 99 were |
 | the tests of `base/uring` | no: [it is gone](cost-of-a-vote.md) | they are those of `base/syncer` now |
 | the tests of names before format 12, and their model | no: [the rule changed](owners-of-names.md) | for the new rule. A stranger gets 23505 until finalizing, and in format 11 the model grants a pool's second role last |
+| `TestHeirScansSlowlyWhileCommitsAreLate`, `TestMissesPayForNoScanOfACompleteFilter` | no: [one budget](background-work.md) paces scans, and [outlines](misses.md) changed what a miss pays for | they gave way to tests of the new rules, which have had no second reader |
+| the three tests `TestRepeatedRead…` of freshness, loss and writes, and `TestReadThatAnOlderGatewaySendsIsNotRun` | no: [reads are calls again](reads.md) | they are the tests `TestCallOfARead…`, `TestReadOfALoop…` and `TestOnlyItsRoutineRunsARead` now |
 | the tests of stretches | no: [rounds](rounds.md) took their place | they are those of rounds now |
 
 ## What is still weaker
