@@ -32,9 +32,8 @@ const (
 	groupWeight, maxGroupWeight = 12 * leastWeight, 48 * leastWeight
 	// listAtOnce is how many calls a thread lists at a time.
 	listAtOnce = 16
-	// To wake a thread takes longer than to deal the calls, so the threads wait for that awake. In a hurry
-	// they stay awake for the next round too: Go wakes them one after another.
-	awakeToDeal, awakeInAHurry = 60 * time.Microsecond, 2 * time.Millisecond
+	// Between two phases of a round, a thread waits awake for about as long as it would take to wake it. After a round it sleeps at once.
+	betweenPhases = 60 * time.Microsecond
 )
 
 // round is the present one. Its memory is reused by the next.
@@ -82,11 +81,11 @@ func (t *term) runRound(calls []call, weight, threads int) (spent time.Duration)
 	before := t.frozen()
 
 	// The keys that follow from its arguments give each call a bucket, and so a range (ranges.go).
-	t.together(threads, awakeToDeal, (*thread).listSome)
+	t.together(threads, betweenPhases, (*thread).listSome)
 	t.deal()
 
 	// Each thread runs the calls of its range, and then helps with those of others. It puts a few at a time in the order (thread.go).
-	t.together(threads, 0, (*thread).step)
+	t.together(threads, betweenPhases, (*thread).step)
 	commits, left := r.order.Commits(), []func(){}
 	t.require(t.frozen() == before, errNotFrozen)
 	for _, th := range crew {
@@ -151,9 +150,6 @@ func (t *term) together(threads int, awake time.Duration, step func(*thread) boo
 			}
 		}
 		return
-	}
-	if t.round.weight >= hurryWeight {
-		awake = awakeInAHurry
 	}
 	t.Threads.Run(threads, awake, func(i int) {
 		th, began := t.threads[i], t.env.Now()
