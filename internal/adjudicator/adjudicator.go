@@ -496,6 +496,7 @@ func (t *term) stopLogging(breach error) {
 func (t *term) closeEntry(closed clock.Timestamp, now time.Duration) {
 	entry := commitlog.Entry(t.entry.Buffer())
 	t.appended = now
+	t.calls.noteEntry(t.Counters.TypedCalls.Load())
 	entry.Close(closed)
 	if err := t.logged.Close(closed); err != nil {
 		t.stopLogging(err)

@@ -76,6 +76,8 @@ type calling struct {
 	// schema is as in a Routine's Run.
 	schema uint64
 	fetching
+	// inLastEntry is about how many committed in the last entry of the log, and beforeEntry the count of all up to its end.
+	inLastEntry, beforeEntry uint64
 	// rehearseAt is when the next call of any routine may be sent to the keepers.
 	rehearseAt time.Duration
 }

@@ -39,6 +39,13 @@ type Core interface {
 	Flush() time.Duration
 }
 
+// Napper is a Core that gains by having its mail in longer batches.
+type Napper interface {
+	// NapsUntil may be called after Flush. It returns until when, by Env.Now, mail may be left unread, or 0 while the core has
+	// too little work to nap at all. The time that Flush has returned still holds.
+	NapsUntil() time.Duration
+}
+
 // Checked is a Core that can tell when its state contradicts itself.
 type Checked interface {
 	// Invariants returns a check, which is slow and changes nothing. The simulator calls that after each Flush.

@@ -53,6 +53,8 @@ type loop struct {
 	taken, fired bool
 	// apart says that the reactor leaves the turns to the loop's goroutine.
 	apart bool
+	// napping says that mail waits for the timer.
+	napping bool
 
 	// The rest belongs to whoever has the turn.
 	core              actor.Core
@@ -88,7 +90,7 @@ func (l *loop) add(m mail, limit int) (first bool) {
 // push leaves mail for the next turn.
 func (l *loop) push(m mail, limit int) {
 	l.mu.Lock()
-	wake := l.add(m, limit) && l.unattended()
+	wake := l.add(m, limit) && !l.napping && l.unattended()
 	l.mu.Unlock()
 	if wake {
 		l.rouse()
@@ -104,7 +106,7 @@ func (l *loop) fire() {
 }
 
 // wantsTurn reports whether a turn is due. The caller holds mu.
-func (l *loop) wantsTurn() bool { return l.fired || len(l.inbox) > 0 }
+func (l *loop) wantsTurn() bool { return l.fired || len(l.inbox) > 0 && !l.napping }
 
 // unattended reports whether nobody but the loop's goroutine will look for a turn that is due. The caller holds mu.
 func (l *loop) unattended() bool { return !l.taken && (l.apart || !l.inRound.Load()) }
@@ -197,21 +199,22 @@ func (l *loop) turnAndUnlock() {
 		due = l.pacer.due
 	}
 	l.batch, l.inbox = l.inbox, l.batch[:0]
-	l.taken, l.fired = true, false
+	l.taken, l.fired, l.napping = true, false, false
 	l.mu.Unlock()
 
-	took := l.turn(since, due) - now
-	l.meanTurn += (took - l.meanTurn) / turnsAveraged
+	ended, napsUntil := l.turn(since, due)
+	l.meanTurn += (ended - now - l.meanTurn) / turnsAveraged
 
 	l.mu.Lock()
-	l.taken, l.apart = false, l.part == actor.Control || l.meanTurn > slowTurn
+	l.taken, l.napping = false, napsUntil > ended
+	l.apart = l.part == actor.Control || l.meanTurn > slowTurn || napsUntil != 0 // The turn after a nap is long, whatever the mean.
 	l.mu.Unlock()
 	l.rouseIfNeeded()
 }
 
 // turn hands the core the batch, whose first mail came at since. The next turn is due by due, unless that is 0.
-// It returns when the turn ended.
-func (l *loop) turn(since, due time.Duration) (ended time.Duration) {
+// It returns when the turn ended, and what the core has said if it is an actor.Napper.
+func (l *loop) turn(since, due time.Duration) (ended, napsUntil time.Duration) {
 	if l.part == actor.CommitLog {
 		l.outbox.open() // The other cores batch by themselves.
 	}
@@ -230,6 +233,11 @@ func (l *loop) turn(since, due time.Duration) (ended time.Duration) {
 	if due != 0 {
 		wait = due - now // What the core has to do by itself waits for a round too, and so shares its wake-up.
 	}
+	if napper, ok := l.core.(actor.Napper); ok {
+		if napsUntil = napper.NapsUntil(); napsUntil > now {
+			wait = min(wait, napsUntil-now)
+		}
+	}
 	if l.timerAt == 0 || (now+wait-l.timerAt).Abs() > timerSlack {
 		l.timerAt = now + wait
 		l.timer.Reset(wait)
@@ -238,7 +246,7 @@ func (l *loop) turn(since, due time.Duration) (ended time.Duration) {
 		l.leastDelay.Store(delay)
 	}
 	clear(l.batch)
-	return now
+	return now, napsUntil
 }
 
 func (l *loop) Now() time.Duration   { return l.clock.Mono() }

@@ -431,6 +431,9 @@ func (c *Client) Flush(now time.Duration) time.Duration {
 	return due - now
 }
 
+// Awaits reports whether any store has yet to answer.
+func (c *Client) Awaits() bool { return len(c.sent) > 0 }
+
 func (c *Client) reviewRequests(now time.Duration) {
 	view := c.board.View.Load()
 	var lost []*request
