@@ -53,7 +53,7 @@ With four threads on four busy cores, TPC-C's 50 warehouses took 104 and 79 µs 
 
 | idea | why not |
 | --- | --- |
-| a nap after each entry, until there is just time to decide what has come | built. At 14,000 and 25,000 a second it saved about 1 µs of the node's 35, within the noise. At peak the thread was too busy to nap (5.5 µs against 5.6). It would delay reads and locks by up to 3 ms. Try it again when peak leaves the thread half idle |
+| a nap after each entry, until there is just time to decide what has come | built, in 237832fc. At 14,000 and 25,000 a second it saved about 1 µs of the node's 35, within the noise. At peak the thread was too busy to nap (5.5 µs against 5.6). It would delay reads and locks by up to 3 ms. Try it again when peak leaves the thread half idle |
 | an heir asks for a slot's second line too, or has batches of 16 or 32 | no gain, at 70% of the slots |
 | an heir keeps no record of a new row | not built. It must still look for an older record, so it would save only the insertion and the eviction, a fifth |
 | a history that forgets while nobody asks | not built. It would save 0.35 µs of another thread, and the first check afterwards would stop commits for about 20 ms |

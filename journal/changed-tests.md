@@ -101,11 +101,11 @@ Each verdict is that of a tester who did not write the change.
 | `TestFrameworks` | yes: any library's warning failed it, and GORM printed each statement that took over 200 ms | **no**: what the programs print on standard error is no longer compared |
 | `TestNodeWithASlowDiskIsNotReady` | no: [the rule changed](bugs/bad-second-refuses-a-drain.md) | **yes**, for the new rule |
 | `TestOldPasswordIsRefusedAtASiteThatIsCutOff` | no: its bug is bounded now | it was weaker, since it takes the first 30 s. The old test is **restored** as `TestOldPasswordIsRefusedAsSoonAsItsSiteIsCutOff` |
-| the tests of the redo file's writer, and `TestAScrambledRecordIsSparedOnlyIfItIsUnchanged` | no: their code is gone | rightly removed |
+| the tests of the redo file's writer (`TestEntriesCanBeReadUntilTheirSegmentHasThem`, `TestFullRedoFileOverwritesNothing`, `TestSectorHasRoomForItsLargestFields`, `TestVoterDoesWithoutARedoFileUntilThereIsRoom`), and `TestAScrambledRecordIsSparedOnlyIfItIsUnchanged` | no: their code is gone | rightly removed |
 | the tests of the redo file's replay | no: they now open files that 0.3.0 wrote | **no**: they have 28 recorded moments, where the power failed at every step of the writer, and [one case](bugs/cut-redo-files-stop-the-cluster.md) passes for whole. They also start twice, and tear the replay's writes |
 | the simulator's two tests of the redo file | no: the file is gone | removed. The tests of a segment's loss and of its torn write, which were there, now run on the real path. None has a garbled page beside a lost site |
 | `TestTornWatermarkKeepsTheOneBefore` | no: the file has more slots | **yes**: the file must still bound every vote |
-| the two tests of the lab's disk | no: [the disk is harsher](torn-pages.md) | **yes**, for the new model, but 5 seeds must lose whole writes, where 20 had to |
+| the two tests of the lab's disk: `TestPowerLossLeavesTheLastSyncAndATornWrite`, `TestPowerLossUndoesAnUncachedWrite` | no: [the disk is harsher](torn-pages.md) | **yes**, for the new model, but 5 seeds must lose whole writes, where 20 had to |
 | the three stories of void offers | no: the harsher disk changed their seeds | **yes** in each seed. They may take up to 60 seeds to make an offer void, where they had 12 |
 | `TestLockMovesNoSnapshotUnderACursor`, and the lock of a deferred trigger | yes: they pinned a holder's old rows, and a move at `REPEATABLE READ` | **yes**, for the new rule |
 | `TestLockedRowIsUpdatedUnderReplay` | no: the lock is stricter | **no**: the rival's write is split in two, since the one write now gives 40001 |
@@ -123,7 +123,7 @@ Each verdict is that of a tester who did not write the change.
 | the tests of names before format 12, and their model | no: [the rule changed](owners-of-names.md) | for the new rule. A stranger gets 23505 until finalizing, and in format 11 the model grants a pool's second role last |
 | `TestHeirScansSlowlyWhileCommitsAreLate`, `TestMissesPayForNoScanOfACompleteFilter` | no: [one budget](background-work.md) paces scans, and [outlines](misses.md) changed what a miss pays for | they gave way to tests of the new rules, which have had no second reader |
 | the three tests `TestRepeatedRead…` of freshness, loss and writes, and `TestReadThatAnOlderGatewaySendsIsNotRun` | no: [reads are calls again](reads.md) | they are the tests `TestCallOfARead…`, `TestReadOfALoop…` and `TestOnlyItsRoutineRunsARead` now |
-| the tests of stretches | no: [rounds](rounds.md) took their place | they are those of rounds now |
+| the tests of stretches: `TestPostponedCallsAreNoGainOfAStretch`, `TestShortStretchesEarnOnlyABriefRest` | no: [rounds](rounds.md) took their place | they are those of rounds now |
 
 ## What is still weaker
 
